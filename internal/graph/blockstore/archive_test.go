@@ -10,9 +10,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // archiveHookFS calls onCreate, unless it is nil, before it creates a file in the archive.
@@ -244,5 +246,34 @@ func TestHoldKeepsOnlyTheNewestSegmentsLocal(t *testing.T) {
 	}
 	if !must(store.ArchiveDespiteHolds()) {
 		t.Error("the hold has kept a segment on a disk that is nearly full")
+	}
+}
+
+func TestArchivedLogThatAnotherStoreReplacesGivesNoWrongRange(t *testing.T) {
+	fileSystem := simdisk.New(0).FS()
+	chains := []*testnetwork.Chain{network.Members[0].NewChain(), network.Members[1].NewChain()}
+	var ranges []*block.HashedRange
+	for index := range 200 {
+		ranges = append(ranges, chains[index%2].Extend(1))
+	}
+	// The two stores have records of equal sizes, in another order.
+	openArchivedStore := func(directory string, firstChainIndex int) *Store {
+		options := newOptions(fileSystem, corruptionSegmentBytes)
+		options.Directory, options.ArchiveDirectory = directory, "archive"
+		store := must(Open(options))
+		for index := range ranges {
+			appendRanges(t, store, ranges[index^firstChainIndex])
+		}
+		requireNoError(t, flushAndSync(store))
+		archiveAll(store)
+		return store
+	}
+	store, target := openArchivedStore(testDirectory, 0), ranges[2].LastID()
+	must(store.Durable().ReadRangeAt(target.Creator, target.Sequence))
+	openArchivedStore("other", 1)
+	store.files.dropHandle(fileID{1, logFile})
+	stored, err := store.Durable().ReadRangeAt(target.Creator, target.Sequence)
+	if !errors.Is(err, ErrCorrupt) || !slices.Contains(store.Damage(), 1) {
+		t.Errorf("a read of %s gives a range of %s and %v, expected a damaged segment", target, stored.Creator, err)
 	}
 }

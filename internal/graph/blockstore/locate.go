@@ -132,6 +132,9 @@ type location struct {
 	extent
 	// loadedAt is rewriteLog.count before the location was looked up.
 	loadedAt uint64
+	// creator and sequence name a block that the record must hold.
+	creator  block.MemberID
+	sequence uint64
 }
 
 // findRecentEntry returns the in-memory entry of a committed main-branch block.
@@ -158,7 +161,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	}
 	if number, found := s.findRecentEntry(s.graph.chains[creator], sequence); found != nil {
 		defer s.mu.RUnlock()
-		return location{number, found.extent, s.rewrites.count.Load()}, nil
+		return location{number, found.extent, s.rewrites.count.Load(), creator, sequence}, nil
 	}
 	firstRecent := s.recent[0].number
 	s.mu.RUnlock()
@@ -187,7 +190,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 		found, _, err = d.getEntryTable().search(s.files, r.start, r.end, func(e entry) bool { return e.last >= sequence })
 		return err
 	})
-	return location{number, found.extent, loadedAt}, err
+	return location{number, found.extent, loadedAt, creator, sequence}, err
 }
 
 // locateFork finds a block on a fork branch. It returns mainBranch if no fork
@@ -208,7 +211,8 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			if owner.branches[found.branch].heads[v.level].sequence < id.Sequence {
 				return mainBranch, location{}, nil
 			}
-			return found.branch, location{candidate.number, found.extent, s.rewrites.count.Load()}, nil
+			at := location{candidate.number, found.extent, s.rewrites.count.Load(), id.Creator, id.Sequence}
+			return found.branch, at, nil
 		}
 	}
 	var sealed []uint32
@@ -233,7 +237,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			return err
 		})
 		if err != nil || found.id == id {
-			return found.branch, location{number, found.extent, loadedAt}, err
+			return found.branch, location{number, found.extent, loadedAt, id.Creator, id.Sequence}, err
 		}
 	}
 	return mainBranch, location{}, nil
@@ -358,7 +362,9 @@ func (s *Store) readRecord(at location) (record, error) {
 	if err := s.rewrites.check(at.segment, at.loadedAt); err != nil {
 		return result, err
 	}
-	if !result.decode(data, start) {
+	// The checksum also holds for another store's record at this offset.
+	if !result.decode(data, start) || result.signed.Creator != at.creator ||
+		at.sequence < result.signed.First || at.sequence > result.signed.Last() {
 		return record{}, s.reportCorruptRecord(start)
 	}
 	return result, nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,5 +41,29 @@ func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
 	if shortCount, roomyCount := countLocalLogs(short), countLocalLogs(roomy); shortCount > 1 || roomyCount < 10 {
 		t.Errorf("%d logs are on the nearly full disk and %d on the other, expected at most 1 and at least 10",
 			shortCount, roomyCount)
+	}
+}
+
+// A replaced machine has its successor's archive directory, and no sibling counts it.
+func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	n := m.getNode(0, 0)
+	n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
+	m.cutPower(n)
+	m.start(n)
+	n.SetExcludedSiblings(0b110)
+	for range 20 {
+		m.publish(1, 200)
+		m.RunFor(50 * time.Millisecond)
+	}
+	hasArchivedFile := func() bool {
+		return slices.ContainsFunc(n.disk.ListFiles(), func(path string) bool { return strings.Contains(path, "archive/") })
+	}
+	if m.RunFor(3 * scrubInterval); hasArchivedFile() {
+		t.Fatal("a node that no sibling counts has written to the archive")
+	}
+	n.SetExcludedSiblings(0b100)
+	if m.RunFor(2 * scrubInterval); !hasArchivedFile() {
+		t.Error("the archive is still empty, although a sibling counts the node")
 	}
 }

@@ -201,11 +201,12 @@ func (r *Replica) createComponents() {
 	r.restorer = &restorer{
 		loop: loop, store: store, registry: r.registry, table: r.table, links: r.links, logger: logger,
 		// Pending ranges may point into what was restored.
-		onRestored:   func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
-		onFailure:    r.fail,
-		isOverloaded: r.IsOverloaded,
-		isLowOnSpace: r.isLowOnSpace,
-		space:        r.options.Space,
+		onRestored:    func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
+		onFailure:     r.fail,
+		isOverloaded:  r.IsOverloaded,
+		isLowOnSpace:  r.isLowOnSpace,
+		space:         r.options.Space,
+		ownsNodeIndex: func() bool { return r.secondHolders.hasCountedLink() || r.recovery.isAlone.Load() },
 	}
 	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
 	store.OnMissingHash(r.hashes.postFetch)

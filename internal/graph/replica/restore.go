@@ -54,6 +54,9 @@ type restorer struct {
 	isLowOnSpace func() bool
 	space        *diskspace.Budget
 	onFailure    func(error)
+	// ownsNodeIndex reports that this process is the current one of its node index, whose archive directory a replaced
+	// machine shares with its successor.
+	ownsNodeIndex func() bool
 
 	restoredCount uint64
 	nextScrub     time.Time
@@ -131,6 +134,10 @@ func (r *restorer) scrub() {
 // moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
 // the archive may be slow.
 func (r *restorer) moveSegments() {
+	if !r.ownsNodeIndex() {
+		r.isMoving = false
+		return
+	}
 	var hasMoved bool
 	var err error
 	r.isMoving, r.nextMove = true, r.loop.Now().Add(scrubInterval)
