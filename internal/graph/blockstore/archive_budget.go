@@ -43,19 +43,19 @@ func (v View) isArchived(id block.ID) bool {
 	return v.store.files.lastArchived.Load() > 0
 }
 
-// loadLastArchivedDirectory returns the directory of fileSet.lastArchived, or nil if there is no such segment or its
-// index is unreadable. It reads only local files.
+// loadLastArchivedDirectory returns the heads of fileSet.lastArchived, or nil if there is no such segment, or its
+// index is unreadable and they are not derived yet. It reads only local files.
 func (s *Store) loadLastArchivedDirectory() *directory {
 	cached, number := s.lastArchivedDirectory.Load(), s.files.lastArchived.Load()
 	if number == 0 || cached != nil && cached.segment == number {
 		return cached
 	}
 	if !s.files.isLocal(fileID{number, indexFile}) {
-		return nil
+		return s.derivedHeads.get(number)
 	}
 	loaded, err := s.files.readDirectory(number)
 	if err != nil {
-		return nil
+		return s.derivedHeads.get(number)
 	}
 	s.lastArchivedDirectory.Store(loaded)
 	return loaded

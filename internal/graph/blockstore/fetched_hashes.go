@@ -110,7 +110,7 @@ func (s *Store) findSpanEnd(segment uint32, creator block.MemberID, sequence uin
 // proven, back to a main-branch block of a sealed segment. It reads no record.
 func (s *Store) FindHashGap(creator block.MemberID, sequence uint64) (Gap, error) {
 	found, err := s.Committed().locateMain(creator, sequence)
-	if err != nil {
+	if found.segment == 0 {
 		return Gap{}, err
 	}
 	last, err := s.findSpanEnd(found.segment, creator, sequence)

@@ -250,13 +250,16 @@ func (s *Store) addMainSequences(sequences map[block.MemberID]uint64, end positi
 		return nil
 	}
 	s.mu.RUnlock()
+	if isSegmentEnd {
+		heads, err := View{store: s}.loadHeads(end.segment)
+		for i := 0; err == nil && i < heads.getRowCount(); i++ {
+			sequences[heads.getRow(i).creator] = heads.getRow(i).headSequence
+		}
+		return err
+	}
 	return s.useIndex(end.segment, func(d *directory) error {
 		for i := range d.getRowCount() {
 			r := d.getRow(i)
-			if isSegmentEnd {
-				sequences[r.creator] = r.headSequence
-				continue
-			}
 			err := d.getEntryTable().visit(s.files, r.start, r.end, sequentialAccess, func(e entry) bool {
 				if e.offset < end.offset {
 					sequences[r.creator] = e.last

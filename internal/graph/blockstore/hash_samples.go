@@ -111,12 +111,12 @@ func (v View) readHash(creator block.MemberID, sequence uint64) (block.Hash, err
 			return hash, nil
 		}
 	}
+	var stored record
 	found, err := v.locateMain(creator, sequence)
-	if err != nil {
-		return block.Hash{}, err
+	if err == nil {
+		stored, err = v.store.readRecord(found)
 	}
-	stored, err := v.store.readRecord(found)
-	if errors.Is(err, ErrArchiveUnavailable) {
+	if errors.Is(err, ErrArchiveUnavailable) && found.segment > 0 && found.segment <= v.store.files.lastArchived.Load() {
 		// Tips and cursors name the last block that a quiet creator made before a pause, whose hash is in the manifest.
 		if end, _ := v.store.findSpanEnd(found.segment, creator, sequence); end.Sequence == sequence {
 			return end.Hash, nil

@@ -23,12 +23,27 @@ func newDirectoryCache() *directoryCache {
 	return &directoryCache{cache: newLRUCache[uint32, *directory](directoryCacheBytes, nil)}
 }
 
-// findCachedDirectory returns nil unless the segment's current directory is cached.
-func (s *Store) findCachedDirectory(segmentNumber uint32) *directory {
-	c := s.directories
+// get returns nil for a segment that is not cached.
+func (c *directoryCache) get(segmentNumber uint32) *directory {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if loaded, ok := c.cache.get(segmentNumber); ok && s.rewrites.check(segmentNumber, loaded.loadedAt) == nil {
+	loaded, _ := c.cache.get(segmentNumber)
+	return loaded
+}
+
+func (c *directoryCache) put(loaded *directory) {
+	const overheadBytes = 200
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cache.put(loaded.segment, loaded, len(loaded.rows)+overheadBytes)
+}
+
+// findCachedDirectory returns nil unless the segment's current directory is cached.
+func (s *Store) findCachedDirectory(segmentNumber uint32) *directory {
+	if loaded := s.directories.get(
+		segmentNumber,
+	); loaded != nil &&
+		s.rewrites.check(segmentNumber, loaded.loadedAt) == nil {
 		return loaded
 	}
 	return nil
@@ -38,7 +53,6 @@ func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
 	if cached := s.findCachedDirectory(segmentNumber); cached != nil {
 		return cached, nil
 	}
-	c := s.directories
 	loadedAt := s.rewrites.count.Load()
 	loaded, err := s.files.readDirectory(segmentNumber)
 	if err == nil {
@@ -52,10 +66,7 @@ func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
 		return nil, err
 	}
 	loaded.loadedAt = loadedAt
-	const overheadBytes = 200
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.cache.put(segmentNumber, loaded, len(loaded.rows)+overheadBytes)
+	s.directories.put(loaded)
 	return loaded, nil
 }
 
@@ -105,7 +116,7 @@ func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error
 }
 
 // searchSegments returns the first sealed segment from low up to but excluding
-// high whose directory satisfies a monotonic predicate, or high. It gallops back
+// high whose heads satisfy a monotonic predicate, or high. It gallops back
 // from high, so the cost depends on the result's age, not on the history's size.
 func (v View) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
 	for step := uint32(1); low < high; {
@@ -113,11 +124,11 @@ func (v View) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool
 		if step != 0 {
 			probe = high - min(step, high-low)
 		}
-		var isSatisfied bool
-		if err := v.useIndex(probe, func(d *directory) error { isSatisfied = isAtOrAfter(d); return nil }); err != nil {
+		heads, err := v.loadHeads(probe)
+		if err != nil {
 			return 0, err
 		}
-		if isSatisfied {
+		if isAtOrAfter(heads) {
 			high, step = probe, step*2
 		} else {
 			low, step = probe+1, 0
@@ -151,7 +162,8 @@ func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *entry) 
 	return 0, nil
 }
 
-// locateMain finds the record of a block on a main branch.
+// locateMain finds the record of a block on a main branch. If only the index of the block's own segment is unusable,
+// it returns that segment with the error.
 func (v View) locateMain(creator block.MemberID, sequence uint64) (location, error) {
 	s := v.store
 	s.mu.RLock()

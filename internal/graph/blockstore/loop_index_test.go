@@ -3,9 +3,12 @@ package blockstore
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
@@ -135,4 +138,34 @@ func TestLoopSparesTheArchiveWithoutTheIndexOfItsLastSegment(t *testing.T) {
 	requireNoError(t, fileSystem.Remove(s.files.getPath(fileID{s.files.lastArchived.Load(), indexFile})))
 	first := m.groups[0][0].LastID()
 	s.repeatOnLoop(func() error { return s.Committed().WithArchiveBudget().checkMainBlock(first) })
+}
+
+func TestLostIndexDuringAnOutageOfTheArchiveFailsOnlyReadsOfArchivedRecords(t *testing.T) {
+	m, fileSystem := newModelWithForks(20, 400, false), simdisk.New(0).FS()
+	written, options := openHalfFilledStore(t, m, fileSystem)
+	archiveAll(written)
+	half := len(m.groups) / 2
+	requireNoError(t, errors.Join(m.appendGroups(written, half, len(m.groups)), written.Close()))
+	requireNoError(t, fileSystem.Remove(written.files.getPath(fileID{written.files.lastArchived.Load(), indexFile})))
+	options.FS = hookfs.Wrap(fileSystem, func(_ hookfs.Operation, path string) error {
+		if strings.HasPrefix(path, "archive") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s, neighbor := openLoopStore(t, options), openStore(t, simdisk.New(0).FS(), 0)
+	requireNoError(t, m.appendGroups(neighbor, 0, len(m.groups)))
+	s.OnMissingHash(func(creator block.MemberID, sequence uint64) {
+		if s.isOnLoop {
+			return // The job reports it again.
+		}
+		gap := must(s.FindHashGap(creator, sequence))
+		_, _, err := s.FillHashGap(gap, must(neighbor.Committed().ReadChain(gap, 1000, 1<<20)))
+		requireNoError(t, err)
+	})
+	for _, group := range slices.Backward(m.groups) {
+		s.repeatOnLoop(func() error { return s.Committed().WithArchiveBudget().checkMainBlock(group[0].LastID()) })
+	}
+	frontier := m.getFrontier(half)
+	m.requireScan(t, must(s.Durable().Scan(frontier)), frontier, half, len(m.groups))
 }

@@ -189,7 +189,8 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	// passed gives the heads before low, up to which nothing remains to select.
 	passed := &directory{}
 	if low > 1 {
-		if err := store.useIndex(low-1, func(d *directory) error { passed = d; return nil }); err != nil {
+		var err error
+		if passed, err = (View{store: store}).loadHeads(low - 1); err != nil {
 			return err
 		}
 	}

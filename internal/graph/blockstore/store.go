@@ -78,6 +78,7 @@ type Options struct {
 type Store struct {
 	files               *fileSet
 	directories         *directoryCache
+	derivedHeads        *directoryCache // see loadHeads
 	samples             sampleCache
 	fetched             fetchedHashes
 	archivedRecords     archivedRecords
@@ -164,6 +165,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		files:            newFileSet(&options),
 		directories:      newDirectoryCache(),
+		derivedHeads:     newDirectoryCache(),
 		networkID:        options.NetworkID,
 		segmentBytes:     options.SegmentBytes,
 		localBytes:       options.LocalBytes,
