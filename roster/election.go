@@ -45,6 +45,16 @@ func (s *standing) isDirect(updates *updateSet, amendment *Amendment) bool {
 		(slices.Equal(amendment.Removals, s.removals) || updates.isLegacyAuthority(s.authority))
 }
 
+// isLate reports whether update would be appended to the removals.
+func (s *standing) isLate(updates *updateSet, update *heldUpdate) bool {
+	if !update.isRemoval() {
+		return s.isLateRevocation(updates, update)
+	}
+	// An export has a ratified revocation first, so that order must be the only one.
+	isPending := func(hash block.Hash) bool { return s.isLateRevocation(updates, updates.findAmendment(hash)) }
+	return s.isApplicable(updates, update) && !slices.ContainsFunc(update.ChangeGovernors.Ratified, isPending)
+}
+
 // findNextChange reports whether current is target or on the way to it. In the latter case, it also
 // returns the change that follows current.
 func (s *updateSet) findNextChange(current, target position) (next block.Hash, isOnWay bool) {
@@ -82,7 +92,7 @@ func (r *Roster) selectGovernorChange(s *standing) *heldUpdate {
 		switch {
 		case s.isDirect(&r.updateSet, update.Amendment):
 			ranks[update] = directRank
-		case update.isRemoval() && s.isApplicable(&r.updateSet, update):
+		case s.isLate(&r.updateSet, update):
 			ranks[update] = s.governance.countSigners(update.Amendment)
 		default:
 			continue

@@ -351,30 +351,74 @@ func TestBranchDeliversALateRemovalWithItsVotes(t *testing.T) {
 
 func TestNoSubmissionLeavesARevokedMemberAmongTheGovernors(t *testing.T) {
 	unseated := settle(consortium.Roster, signAs(consortium.Roster, newGovernorChange(0, 1, 2), 0, 1, 2))
-	revocation, change := signAs(unseated, newRevocation(3), 0, 1), signAs(unseated, newGovernorChange(0, 1, 3), 0, 1)
-	seated, revoked := settle(unseated, change), settle(unseated, revocation)
+	revoked := settle(unseated, signAs(unseated, newRevocation(3), 0, 1))
+	stripped := must(consortium.Roster.Propose(newRevocation(3)))
+	stripped.ChangeGovernors = nil
 	for name, err := range map[string]error{
-		"the revocation": seated.CheckSubmission(revocation),
+		"the revocation": consortium.Roster.CheckSubmission(signProposal(stripped, 0, 1, 2)),
 		"the change":     revoked.CheckSubmission(signAs(revoked, newGovernorChange(0, 1, 3), 0, 1)),
 	} {
 		if err == nil || !strings.Contains(err.Error(), "a revoked member's key") {
 			t.Errorf("%s has error %v, expected a refusal that names the key", name, err)
 		}
 	}
-	// Two nodes can accept them at the same time. A second revocation then removes the key.
-	raced := applyAll(seated, revocation)
-	if governors := raced.ListRevokedGovernors(); len(governors) != 1 || governors[0].Name != "member-3" {
+}
+
+func TestRevocationDropsTheKeyThatAConcurrentChangeHasSeated(t *testing.T) {
+	for _, isKeyReplaced := range []bool{false, true} {
+		unseated := settle(consortium.Roster, signAs(consortium.Roster, newGovernorChange(0, 1, 2), 0, 1, 2))
+		revocation := signAs(unseated, newRevocation(3), 0, 1)
+		change, revokedKey := newGovernorChange(0, 1, 3), consortium.Members[3].RootKey
+		if isKeyReplaced {
+			unseated = applyAll(unseated, signAs(unseated, newReplacement(3), 0, 1))
+			revokedKey = consortium.DeriveKey("replacement")
+			change.ChangeGovernors.Governance.Governors[2].Key = roster.Key(testnetwork.PublicKey(revokedKey))
+		}
+		seated := settle(unseated, signAs(unseated, change, 0, 1))
+		raced := settle(seated, revocation)
+		if names := listGovernorNames(raced); !slices.Equal(names, []string{"member-0", "member-1"}) {
+			t.Fatalf("the governors are %v, expected member-0 and member-1", names)
+		}
+		must(0, seated.CheckSubmission(revocation))
+
+		takeover := must(seated.Propose(newRevocation(1)))
+		must(0, takeover.Sign(revokedKey))
+		attacked := applyAll(raced, signProposal(takeover, 0))
+		expectRevoked(t, attacked, 3)
+
+		continued := settle(attacked, signAs(attacked, newGovernorChange(0, 1, 4), 0, 1))
+		exported := must(consortium.Roster.Apply(listEncodings(continued.Amendments())...))
+		if names := listGovernorNames(exported); !slices.Equal(names, []string{"member-0", "member-1", "member-4"}) {
+			t.Errorf("the governors after the next change are %v, expected members 0, 1 and 4", names)
+		}
+	}
+}
+
+func TestLateRemovalDropsTheKeyOfAMemberWhoseRevocationItRatifies(t *testing.T) {
+	// The new governors support the revocation itself only with the first signers.
+	for _, signerIndexes := range [][]int{{0, 1}, {1, 2}} {
+		unseated := settle(consortium.Roster, signAs(consortium.Roster, newGovernorChange(0, 1, 2), 0, 1, 2))
+		revocation := signAs(unseated, newRevocation(3), signerIndexes...)
+		removal := signAs(applyAll(unseated, revocation), newRevocation(2), 0, 1, 2)
+		raced := settle(settle(unseated, signAs(unseated, newGovernorChange(0, 1, 3), 0, 1)), revocation, removal)
+		if names := listGovernorNames(raced); !slices.Equal(names, []string{"member-0", "member-1"}) {
+			t.Errorf("the governors are %v, expected member-0 and member-1", names)
+		}
+		continued := settle(raced, signAs(raced, newGovernorChange(0), 0, 1))
+		expectRevoked(t, must(consortium.Roster.Apply(listEncodings(continued.Amendments())...)), 2, 3)
+	}
+}
+
+func TestRevokedGovernorIsReportedUntilASecondRevocation(t *testing.T) {
+	revoked := settle(consortium.Roster, signAs(consortium.Roster, newRevocation(3), 0, 1, 2))
+	seated := settle(revoked, signAs(revoked, newGovernorChange(0, 1, 3), 0, 1, 2))
+	if governors := seated.ListRevokedGovernors(); len(governors) != 1 || governors[0].Name != "member-3" {
 		t.Fatalf("the revoked governors are %v, expected member-3", governors)
 	}
-	repeated := signAs(raced, newRevocation(3), 0, 1)
-	if err, governors := raced.CheckSubmission(
-		repeated,
-	), settle(
-		raced,
-		repeated,
-	).ListRevokedGovernors(); err != nil ||
-		len(governors) > 0 {
-		t.Errorf("a second revocation has error %v and leaves %v", err, governors)
+	repeated := signAs(seated, newRevocation(3), 0, 1)
+	must(0, seated.CheckSubmission(repeated))
+	if governors := settle(seated, repeated).ListRevokedGovernors(); len(governors) > 0 {
+		t.Errorf("a second revocation leaves %v", governors)
 	}
 }
 

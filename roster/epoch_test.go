@@ -133,8 +133,13 @@ func TestRevocationRemovesAKeyThatWasReplacedMeanwhile(t *testing.T) {
 
 // drawHistory returns updates that were each proposed from a random part of the earlier ones.
 func drawHistory(t *rapid.T) (all [][]byte) {
+	start := consortium.Roster
+	if rapid.Bool().Draw(t, "hasMembersWithoutSeat") {
+		all = append(all, signAs(start, newGovernorChange(0, 1, 2), 0, 1, 2))
+		start = applyAll(start, all...)
+	}
 	for range rapid.IntRange(1, 8).Draw(t, "count") {
-		base := consortium.Roster
+		base := start
 		for _, update := range all {
 			if next, err := base.Merge(update); err == nil && rapid.Bool().Draw(t, "isKnown") {
 				base = next
@@ -144,7 +149,7 @@ func drawHistory(t *rapid.T) (all [][]byte) {
 		index := rapid.IntRange(0, 4).Draw(t, "subject")
 		amendment, err := base.Propose(rapid.SampledFrom([]roster.Change{
 			newRevocation(index), newRevocation(index), newAdmission(5 + index),
-			{ChangeGovernors: &roster.GovernorChange{Governance: governance}},
+			{ChangeGovernors: &roster.GovernorChange{Governance: governance}}, newGovernorChange(0, 1, max(index, 2)),
 		}).Draw(t, "change"))
 		if err != nil {
 			continue

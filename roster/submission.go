@@ -136,11 +136,8 @@ func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 		}
 	}
 	isConfirmed := map[block.Hash]bool{}
-	for index := 0; index < len(pending); index++ {
-		if update := pending[index]; !isConfirmed[update.encoded.Hash] {
-			isConfirmed[update.encoded.Hash] = true
-			pending = append(pending, r.listDependencies(update.Amendment)...)
-		}
+	for _, update := range r.listClosure(pending) {
+		isConfirmed[update.encoded.Hash] = true
 	}
 	for _, hash := range change.ChangeGovernors.Ratified {
 		if r.isInEffect[hash] && !isConfirmed[hash] {

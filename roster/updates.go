@@ -60,6 +60,18 @@ func (s *updateSet) listDependencies(amendment *Amendment) (dependencies []*held
 	return dependencies
 }
 
+// listClosure returns the given amendments and all that they name, directly or not, once each.
+func (s *updateSet) listClosure(roots []*heldUpdate) (closure []*heldUpdate) {
+	isListed := map[block.Hash]bool{}
+	for pending := slices.Clone(roots); len(pending) > 0; pending = pending[1:] {
+		if update := pending[0]; !isListed[update.encoded.Hash] {
+			isListed[update.encoded.Hash] = true
+			closure, pending = append(closure, update), append(pending, s.listDependencies(update.Amendment)...)
+		}
+	}
+	return closure
+}
+
 func (u *heldUpdate) getSlot() slot {
 	switch {
 	case u.UpdateEndpoints != nil:

@@ -336,21 +336,22 @@ class Roster:
         self.check_signers(update, signers)
         self.check_ratified(update)
         self.amendments[update.hash], self.signers_by_amendment[update.hash] = update, signers
-        if update.get_governor_change():
+        if update.get_governor_change() or update.crosses_epochs():
             self.apply_governor_changes(is_last=False)
 
     def find_signers(self, update: Update) -> Governance:
         signers = self.get_governance(update.authority)
-        for removal_hash in update.removals:
+        for index, removal_hash in enumerate(update.removals):
             removal = self.amendments.get(removal_hash)
             require(
                 removal is not None
-                and removal.kind == REMOVE_IN_EPOCH
+                and self.may_remove_governor(removal, update.authority)
                 and (removal.crosses_epochs() or self.get_epoch(removal_hash) == self.get_epoch(update.authority))
                 and removal.has_enough_signers(signers, self.is_legacy(update.authority)),
                 "a listed removal is unknown, is of another epoch, or has too few signers",
             )
-            signers = self.apply_removal(signers, self.amendments[removal_hash], update.authority) or signers
+            position = [update.authority, *update.removals[:index]]
+            signers = self.apply_removal(signers, self.amendments[removal_hash], position) or signers
         return signers
 
     def check_signers(self, update: Update, signers: Governance) -> None:
@@ -386,12 +387,20 @@ class Roster:
             and (is_of_epoch or (update.crosses_epochs() and not is_legacy))
             and self.effective_hashes.issuperset([update.authority, *update.removals])
             and update.has_enough_signers(self.governance, is_legacy)
-            and (
-                update.kind != REMOVE_IN_EPOCH
-                or is_legacy
-                or self.apply_removal(self.governance, update, self.authority) is not None
-            )
+            and (update.kind != REMOVE_IN_EPOCH or is_legacy or self.subtract_from_office(update) is not None)
         )
+
+    def may_remove_governor(self, update: Update, authority: bytes) -> bool:
+        is_ordered = authority != self.network_id and not self.is_legacy(authority)
+        return update.kind == REMOVE_IN_EPOCH or (update.kind == REVOKE and update.crosses_epochs() and is_ordered)
+
+    def is_late(self, update: Update) -> bool:
+        if not self.may_remove_governor(update, self.authority) or not self.is_applicable(update):
+            return False
+        if change := update.get_governor_change():
+            ratified = [self.amendments[each] for each in change.ratified_hashes]
+            return not any(each.kind == REVOKE and self.is_late(each) for each in ratified)
+        return self.subtract_from_office(update) not in (None, self.governance)
 
     def apply_governor_changes(self, is_last: bool) -> None:
         """Advance the position. Under a legacy authority, late removals wait until the last update is in."""
@@ -401,14 +410,14 @@ class Roster:
                 self.apply_amendments([direct])
                 self.authority, self.removals, self.governance = direct.hash, [], self.get_governance(direct.hash)
                 continue
-            late = [update for update in updates if update.kind == REMOVE_IN_EPOCH and self.is_applicable(update)]
+            late = list(filter(self.is_late, updates))
             if not late or (self.is_legacy(self.authority) and not is_last):
                 return
             # Among equals, max returns the first, which has the lowest hash.
             removal = max(late, key=lambda update: update.count_signers(self.governance))
             self.apply_amendments([removal])
+            self.governance = self.subtract_from_office(removal) or self.governance
             self.removals.append(removal.hash)
-            self.governance = self.apply_removal(self.governance, removal, self.authority) or self.governance
 
     def finish_updates(self) -> None:
         """Apply the amendments that no change of governors has ratified, and require that all are in effect."""
@@ -436,15 +445,42 @@ class Roster:
                 case KeyChange(member_id, statement) if member_id in self.members:
                     self.members[member_id].statements.append(statement._replace(update_hash=update.hash))
 
-    def apply_removal(self, governance: Governance, removal: Update, authority: bytes) -> Governance | None:
-        """Repeat on authority's governance a removal that another set has signed. Return None if no key remains."""
-        before, after = self.signers_by_amendment[removal.hash].keys, self.get_governance(removal.hash).keys
-        is_of_epoch = self.get_epoch(removal.authority) == self.get_epoch(authority)
+    def list_revoked_keys(self, governance: Governance, removal: Update, position: list[bytes]) -> set[bytes]:
+        """Return the root keys, at position, of those whom removal or what it ratifies revokes with version 3."""
+        if not removal.crosses_epochs():
+            return set()
+        governor_change = removal.get_governor_change()
+        ratified = [self.amendments[each] for each in governor_change.ratified_hashes] if governor_change else []
+        changes = [each.changes[0] for each in (removal, *ratified) if each.crosses_epochs()]
+        member_ids = {each.creator for each in changes if isinstance(each, BlockID)}
+        keys = {key for key in governance.keys if compute_hash("member", key)[:8] in member_ids}
+        pending, visited = list(position), {self.network_id}
+        while pending:
+            if (update_hash := pending.pop()) not in visited:
+                visited.add(update_hash)
+                update = self.amendments[update_hash]
+                pending += update.list_dependencies()
+                if isinstance(change := update.changes[0], KeyChange) and change.member_id in member_ids:
+                    keys.add(change.statement.root_key)
+        return keys
+
+    def subtract_from_office(self, removal: Update) -> Governance | None:
+        return self.apply_removal(self.governance, removal, [self.authority, *self.removals])
+
+    def apply_removal(self, governance: Governance, removal: Update, position: list[bytes]) -> Governance | None:
+        """Repeat a removal that another set has signed on the governance of position: an authority and its removals.
+
+        Return None if no key remains.
+        """
+        before = self.signers_by_amendment[removal.hash].keys
+        after = before if removal.kind == REVOKE else self.get_governance(removal.hash).keys
+        revoked_keys = self.list_revoked_keys(governance, removal, position)
+        is_of_epoch = self.get_epoch(removal.authority) == self.get_epoch(position[0])
         names = {name for key, name in before.items() if key not in after and is_of_epoch}
         removed = [
             key
             for key, name in sorted(governance.keys.items())
-            if (key not in after if key in before else name in names)
+            if key in revoked_keys or (key not in after if key in before else name in names)
         ]
         keys = {key: name for key, name in governance.keys.items() if key not in removed}
         if removed and isinstance(removal.changes[0], KeyChange):

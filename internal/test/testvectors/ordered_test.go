@@ -61,6 +61,18 @@ func buildOrderedVectors(network *testnetwork.Network) []updateVector {
 	namesake := *c
 	namesake.Description.RootKey = applicant.Description.RootKey
 	seatNamesake := sign(genesis, install(a, b, &namesake), a.RootKey, b.RootKey)
+	unseatC := sign(genesis, install(a, b), a.RootKey, b.RootKey)
+	signBoth := func(change roster.Change, earlier ...[]byte) []byte {
+		return sign(after(append([][]byte{unseatC}, earlier...)...), change, a.RootKey, b.RootKey)
+	}
+	seatC, revokeUnseatedC := signBoth(install(a, b, c)), signBoth(revoke(c))
+	replaceC := signBoth(roster.Change{ReplaceRootKey: &roster.RootKeyChange{
+		RootState: roster.RootState{Member: c.ID, RootKey: roster.Key(testnetwork.PublicKey(newKey))},
+	}})
+	rekeyed := *c
+	rekeyed.Description.RootKey = roster.Key(testnetwork.PublicKey(newKey))
+	revokeBAfterC := signBoth(revoke(b), revokeUnseatedC)
+	seatRekeyedC := signBoth(install(a, b, &rekeyed), replaceC)
 
 	return []updateVector{
 		newValid("version 3: revocation", genesis, only(c), revokeC),
@@ -88,5 +100,16 @@ func buildOrderedVectors(network *testnetwork.Network) []updateVector {
 		newInvalid("version 3: change skips a late removal", replaceA, revokeCAfterA,
 			sign(after(replaceA), install(b), b.RootKey, c.RootKey)),
 		newInvalid("version 3: endpoint update", signUpdate(move, a.RootKey)),
+		newValid("version 3: change lists a revocation that has dropped a key", genesis, only(c),
+			unseatC, seatC, revokeUnseatedC, signBoth(install(a), seatC, revokeUnseatedC)),
+		newInvalid("version 3: signature of a revoked member that a change has seated", unseatC, seatC, revokeUnseatedC,
+			sign(after(unseatC, seatC), admission, a.RootKey, c.RootKey)),
+		newValid("version 3: revocation drops a replaced root key", after(unseatC, replaceC), only(c),
+			unseatC, replaceC, seatRekeyedC, revokeUnseatedC, signBoth(install(a), replaceC, seatRekeyedC, revokeUnseatedC)),
+		newInvalid("version 3: signature of a revoked member's replaced root key", unseatC, replaceC, seatRekeyedC,
+			revokeUnseatedC, sign(after(unseatC, replaceC, seatRekeyedC), admission, a.RootKey, newKey)),
+		newValid("version 3: revocation precedes the late removal that ratifies it", genesis, only(b, c),
+			unseatC, seatC, revokeUnseatedC, revokeBAfterC,
+			sign(after(unseatC, seatC, revokeUnseatedC, revokeBAfterC), install(a), a.RootKey)),
 	}
 }
