@@ -6,6 +6,6 @@
 - **Fix.** None, since the cost follows what is missing. In one run of `workloads/slow-member.json` on a busy machine, no
   organization received more than 78 bytes per block (median 71), and no node more than 1.07 copies. The slow organization was at
   most 4.9 s behind, and its last node 8.3 s. Bug 125 has the bytes of a catch-up.
-- **Test.** That workload; CI times no speed.
+- **Test.** That workload, and `burst_exceeds_slow_line.py` in `testdata/known-issues`, which is expected to fail in simulated time.
 - **Failed attempts.** None.
 - **Cost.** None.
