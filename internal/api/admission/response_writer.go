@@ -2,6 +2,7 @@ package admission
 
 import (
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -36,6 +37,11 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) Write(data []byte) (total int, err error) {
+	// A unary Connect response is one write without framing, and a binary message that is cut between two fields is
+	// valid. Only its length tells a proxy on HTTP/1.0 that the connection has ended early.
+	if w.Header().Get("Content-Type") == "application/proto" {
+		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	}
 	for isFirst := true; err == nil && (isFirst || total < len(data)); isFirst = false {
 		var count int
 		count, err = w.ResponseWriter.Write(data[total:min(total+progressBytes, len(data))])

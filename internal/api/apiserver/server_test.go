@@ -32,6 +32,24 @@ func (f *fixture) postJSON(method, body string) (status int, response string) {
 	return result.StatusCode, string(testnetwork.Must(io.ReadAll(result.Body)))
 }
 
+func TestBinaryUnaryResponseStatesItsLength(t *testing.T) {
+	f := newFixture(t)
+	f.chains[2].AppendHeader(block.Header{})
+	f.expose(f.chains[2].Publish())
+	for range 100 {
+		f.exposeReference(1, f.chains[2].Head())
+	}
+	for _, encoding := range []string{"identity", "gzip"} {
+		header := http.Header{"Content-Type": {"application/proto"}, "Accept-Encoding": {encoding}}
+		response := f.post(lacev1.LaceServiceListBlocksProcedure, header, nil)
+		length := response.Result().ContentLength
+		if response.Code != http.StatusOK || length != int64(response.Body.Len()) || length < 2<<10 {
+			t.Errorf("with %s, status %d has Content-Length %d for %d bytes, expected 200 and the length of a large page",
+				encoding, response.Code, length, response.Body.Len())
+		}
+	}
+}
+
 func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	f.expose(f.chains[1].Extend(1))
