@@ -3,7 +3,6 @@ package accesslog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math"
 )
@@ -33,32 +32,22 @@ func Check(options Options) (problems []string, _ error) {
 
 func checkLines(source *segmentFile) (problem string, _ error) {
 	var damagedCount int
-	var firstOffset, endOffset int64
-	checkLine := func(offset int64, text []byte) {
-		if _, err := decodeLine(text); !errors.Is(err, errCorruptLine) {
-			return
-		}
-		if damagedCount++; damagedCount == 1 {
-			firstOffset = offset
-		}
+	var firstOffset int64
+	unwrittenCount, err := countUnwrittenBytes(source, source.size)
+	if err != nil {
+		return "", err
 	}
-	for next, err := range source.readLines(0, 64<<10) {
+	written := *source
+	written.size -= int64(unwrittenCount)
+	for next, err := range written.readLines(0, 64<<10) {
 		if err != nil {
 			return "", err
 		}
-		checkLine(next.offset, next.text)
-		endOffset = next.offset + int64(len(next.text))
-	}
-	if endOffset < source.size {
-		unwrittenCount, err := countUnwrittenBytes(source, source.size)
-		if err != nil {
-			return "", err
+		if isCorrupt(next.text) {
+			if damagedCount++; damagedCount == 1 {
+				firstOffset = next.offset
+			}
 		}
-		rest, err := io.ReadAll(io.NewSectionReader(source, endOffset, source.size-int64(unwrittenCount)-endOffset))
-		if err != nil {
-			return "", err
-		}
-		checkLine(endOffset, rest)
 	}
 	if damagedCount == 0 {
 		return "", nil

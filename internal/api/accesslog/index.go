@@ -34,6 +34,9 @@ const (
 // posting has the hash of an ID in its upper half, and the offset of a line that names it in its lower half.
 type posting uint64
 
+// corruptHash stands for the IDs of a corrupt line, which every search must report.
+const corruptHash uint32 = 0
+
 func (p posting) getHash() uint32 { return uint32(p >> 32) }
 
 func getBucket(hash uint32) int { return int(hash >> (32 - bucketBits)) }
@@ -126,7 +129,8 @@ func (x *index) findOffsets(source *segmentFile, id string) ([]int64, error) {
 		return x.findInTail(source, hash)
 	}
 	postings, err := x.readBucket(source, getBucket(hash))
-	if err != nil {
+	corrupt, corruptErr := x.readBucket(source, getBucket(corruptHash))
+	if postings = append(postings, corrupt...); err != nil || corruptErr != nil {
 		// The postings serve this search even if a full disk keeps them from being saved.
 		postings, err = x.buildFile(source)
 	}
@@ -152,10 +156,11 @@ func (x *index) findInTail(source *segmentFile, hash uint32) ([]int64, error) {
 
 func selectOffsets(postings []posting, hash uint32) (offsets []int64) {
 	for _, candidate := range postings {
-		if candidate.getHash() == hash {
+		if candidate.getHash() == hash || candidate.getHash() == corruptHash {
 			offsets = append(offsets, int64(uint32(candidate)))
 		}
 	}
+	slices.Sort(offsets)
 	return slices.Compact(offsets)
 }
 
@@ -166,6 +171,9 @@ func readPostings(source *segmentFile, offset int64) ([]posting, error) {
 	for next, err := range source.readLines(offset, 64<<10) {
 		if err != nil {
 			return nil, err
+		}
+		if isCorrupt(next.text) {
+			postings = append(postings, posting(corruptHash)<<32|posting(next.offset))
 		}
 		_, list, hasIDs := bytes.Cut(next.text, []byte(`"ids":["`))
 		if !hasIDs {

@@ -57,9 +57,26 @@ func countUnwrittenBytes(file io.ReaderAt, size int64) (int, error) {
 	return len(tail) - len(written), nil
 }
 
+// isCorrupt reports whether decodeLine fails with errCorruptLine. It does not decode a line whose checksum matches.
+func isCorrupt(text []byte) bool {
+	if end := bytes.LastIndex(
+		text,
+		[]byte(checksumKey),
+	); end >= 0 &&
+		bytes.Equal(trimLine(text[end:]), formatEnding(text[:end])) {
+		return false
+	}
+	_, err := decodeLine(text)
+	return errors.Is(err, errCorruptLine)
+}
+
+func trimLine(text []byte) []byte {
+	return bytes.TrimRight(bytes.TrimSuffix(text, []byte{'\n'}), " ")
+}
+
 // decodeLine fails with errTornLine or errCorruptLine. The newline of text is optional.
 func decodeLine(text []byte) (entry Entry, _ error) {
-	text = bytes.TrimRight(bytes.TrimSuffix(text, []byte{'\n'}), " ")
+	text = trimLine(text)
 	if end := bytes.LastIndex(text, []byte(checksumKey)); end >= 0 {
 		switch expected := formatEnding(text[:end]); {
 		case bytes.Equal(text[end:], expected) && json.Unmarshal(text, &entry) == nil:

@@ -171,6 +171,33 @@ func TestSearchReadsLittleAndSurvivesADamagedIndex(t *testing.T) {
 	}
 }
 
+func TestSearchReportsDamageThatMayHideItsID(t *testing.T) {
+	for _, isIndexed := range []bool{false, true} {
+		for _, damagedNumber := range []int{1, 2, 4} { // in a sealed segment, at its end, and in the last one
+			disk := simdisk.New(0)
+			log := openLog(t, disk)
+			log.index.stop()
+			var start, end Position
+			for number := range 6 {
+				before := log.getEnd()
+				check(t, log.Append(Entry{Action: "read", IDs: []string{formatID(number)}}))
+				if number == 0 {
+					log.segmentBytes = 3 * log.getEnd().Offset
+				} else if number == damagedNumber {
+					start, end = before, log.getEnd()
+				}
+			}
+			if isIndexed {
+				readActions(t, log, formatID(damagedNumber))
+			}
+			disk.ZeroRange(log.getSegmentPath(end.Segment), int(start.Offset), int(end.Offset-start.Offset))
+			if actions := readActions(t, log, formatID(damagedNumber)); !slices.Equal(actions, []string{ActionDamaged}) {
+				t.Errorf("line %d, indexed %t: actions = %q, expected one damaged line", damagedNumber, isIndexed, actions)
+			}
+		}
+	}
+}
+
 func BenchmarkSearch(b *testing.B) {
 	for _, entryCount := range []int{300_000, 3_000_000} {
 		b.Run(fmt.Sprint(entryCount, " entries"), func(b *testing.B) {

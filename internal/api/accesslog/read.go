@@ -58,13 +58,13 @@ type Page struct {
 // Query selects a page.
 type Query struct {
 	Start Position
-	// ID selects the entries that name this block, unless it is empty.
+	// ID selects the entries that name this block, and the corrupt lines that may have, unless it is empty.
 	ID string
 	// Limit and MaxBytes bound the entries and their ByteCount. A page holds its first entry at any size.
 	Limit, MaxBytes int
 }
 
-// Read returns the page that query selects. A search for an ID reads two index entries per segment,
+// Read returns the page that query selects. A search for an ID reads two buckets per segment,
 // and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
 	var end Position
@@ -154,13 +154,19 @@ type line struct {
 	text   []byte
 }
 
-// readLines yields the complete lines from offset on.
+// readLines yields the lines from offset on. The last one lacks its newline if it is torn or damaged.
 func (f *segmentFile) readLines(offset int64, bufferBytes int) iter.Seq2[line, error] {
 	return func(yield func(line, error) bool) {
 		reader := bufio.NewReaderSize(io.NewSectionReader(f, offset, max(f.size-offset, 0)), bufferBytes)
 		for {
 			text, err := reader.ReadBytes('\n')
-			if errors.Is(err, io.EOF) || !yield(line{offset, text}, err) || err != nil {
+			if errors.Is(err, io.EOF) {
+				if len(text) > 0 {
+					yield(line{offset, text}, nil)
+				}
+				return
+			}
+			if !yield(line{offset, text}, err) || err != nil {
 				return
 			}
 			offset += int64(len(text))
@@ -209,7 +215,8 @@ func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
 		}
 		for next, err := range source.readLines(offset, 1<<10) {
 			// The index has only a hash of each ID.
-			if err != nil || bytes.Contains(next.text, []byte(query.ID)) && !page.addLine(next, query) {
+			mayNameID := bytes.Contains(next.text, []byte(query.ID)) || isCorrupt(next.text)
+			if err != nil || mayNameID && !page.addLine(next, query) {
 				return err
 			}
 			break
