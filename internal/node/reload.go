@@ -85,8 +85,12 @@ func (n *node) applySetup(setup *Setup) error {
 	certificateGeneration := generation.Get(setup.MeshCertificate.Leaf)
 	inUse := n.process.Generation.Load()
 	// An unchanged certificate passes at a superseded node, so that its tokens can be revoked.
-	if certificateGeneration != inUse {
-		inUse = max(inUse, n.process.GetSuccessorGeneration())
+	if successor := n.process.GetSuccessorGeneration(); successor != 0 && certificateGeneration != inUse {
+		if certificateGeneration == successor {
+			return fmt.Errorf("mesh.certificate is the one that has fenced this process; restart the node, unless another "+
+				"machine uses that certificate, or issue a new one with --later-than %s", generation.Format(successor))
+		}
+		inUse = max(inUse, successor)
 	}
 	if certificateGeneration < inUse {
 		return fmt.Errorf("mesh.certificate was issued before the one in use, so other nodes would refuse it; "+

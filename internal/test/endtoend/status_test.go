@@ -3,6 +3,7 @@ package endtoend
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -85,6 +86,8 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	startAll(own)
 	settings := own.loadConfig(0)
 	own.reissueMeshCertificate(0, 300*24*time.Hour, 400*24*time.Hour)
+	latest, err := os.ReadFile(settings.Mesh.Certificate)
+	requireNoError(t, err)
 	runLace(t, "config", "check", "--config", own.Nodes[0].Config)
 	runLace(t, "--profile", own.Profile, "reload")
 	own.killNodes(0)
@@ -109,6 +112,9 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	if _, stderr, _ := tryLace(t, "--profile", own.Profile, "reload"); !strings.Contains(stderr, hint) {
 		t.Fatalf("the fenced node's reload of another earlier certificate printed %q, expected %q", stderr, hint)
 	}
+	// A reload of the certificate that has fenced the process would leave it fenced.
+	requireNoError(t, os.WriteFile(settings.Mesh.Certificate, latest, 0o600))
+	requireLaceFails(t, "restart the node", "--profile", own.Profile, "reload")
 	runLace(t, append(issue, strings.Fields(hint)...)...)
 	runLace(t, "--profile", own.Profile, "reload")
 	own.waitUntilReady()
