@@ -78,6 +78,9 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 		if err := datadir.CheckAccess(settings.DataDirectory); err != nil {
 			return withHint(fmt.Errorf("data_directory: %w", err), "run this check as the node's user")
 		}
+		if err := datadir.CheckNodeIndex(settings.DataDirectory, setup.Self.NodeIndex); err != nil {
+			return err
+		}
 		own, _ := setup.Roster.Member(setup.Self.Member)
 		report := configReport{
 			Network:               setup.Roster.NetworkID().String(),

@@ -106,6 +106,13 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		return err
 	}
 	defer n.directory.Unlock()
+	if err := datadir.CheckNodeIndex(n.directory.Path, setup.Self.NodeIndex); err != nil {
+		return err
+	}
+	// A node must start on a full disk too.
+	if err := n.directory.RecordNodeIndex(setup.Self.NodeIndex); err != nil {
+		n.logger.Warn("the data directory does not record the node index", "error", err)
+	}
 	n.space.reserve = datadir.NewReserve(n.directory.Path, n.directory.MeasureSpace)
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
 	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)

@@ -123,6 +123,37 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	own.waitUntilReady()
 }
 
+func TestCertificateWithASiblingsIndexIsRefused(t *testing.T) {
+	t.Parallel()
+	own := createOrganizations(t, 1)[0]
+	startAll(own)
+	settings := own.loadConfig(1)
+	issueCertificate := func(nodeIndex string) {
+		runLace(
+			t,
+			"certificate",
+			"issue",
+			settings.Mesh.Certificate,
+			"--node-index",
+			nodeIndex,
+			"-o",
+			settings.Mesh.Certificate,
+			"--genesis",
+			settings.Genesis,
+			"--root-key",
+			own.getRootKeyPath(),
+		)
+	}
+	issueCertificate("0")
+	const expected = "names node 0, but data_directory belongs to node 1"
+	requireLaceFails(t, expected, "config", "check", "--config", own.Nodes[1].Config)
+	own.killNodes(1)
+	requireLaceFails(t, expected, "node", "--config", own.Nodes[1].Config)
+	issueCertificate("1")
+	own.startNodes(1)
+	own.waitUntilReady()
+}
+
 func TestUnreadyNodeSaysThatAWriteWasNotSubmitted(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 2)
