@@ -28,6 +28,9 @@ func TestOperatorsGuide(t *testing.T) {
 	alder.rotateToken(alderLoad)
 	alder.rotateSigningKey()
 	alder.replaceRootKey(governors)
+	t.Log("replace the root key again, after its loss")
+	requireNoError(t, os.Remove(alder.offline.locate("root.key")))
+	alder.replaceRootKey(governors)
 	alderLoad.waitForProgress()
 
 	t.Log("replace a dead node")
