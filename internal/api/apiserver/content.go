@@ -120,25 +120,23 @@ func (s *recordService) listUnrecordedErasures(ctx context.Context, ids []block.
 }
 
 func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {
-	bounded, cancel := context.WithTimeout(ctx, lacev1.WriteTimeout)
+	bounded, cancel := context.WithTimeoutCause(ctx, lacev1.WriteTimeout, decisions.ErrCheckTimeout)
 	defer cancel()
 	awaitAnswers := sync.OnceValue(func() error { return s.awaitSiblingFrontier(bounded, selectAllCreators) })
 	err := s.decisions.CheckErasable(bounded, ids, awaitAnswers)
 	if err == nil {
 		err = s.checkUnanswered(bounded, ids, awaitAnswers)
 	}
-	if err == nil || bounded.Err() == nil && s.translateError(err).Code() != connect.CodeUnavailable {
+	if err == nil || bounded.Err() == nil || ctx.Err() != nil {
 		s.decisions.EndCheck(ids)
+		return err
 	}
-	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
-		message := fmt.Sprintf(
-			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
-		if errors.Is(err, decisions.ErrCheckAdvanced) {
-			message += "; " + lacev1.CheckContinuesHint
-		}
-		return connect.NewError(connect.CodeUnavailable, message)
+	message := fmt.Sprintf(
+		"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
+	if errors.Is(err, decisions.ErrCheckAdvanced) {
+		message += "; " + lacev1.CheckContinuesHint
 	}
-	return err
+	return connect.NewError(connect.CodeUnavailable, message)
 }
 
 // checkUnanswered gives way to the erasure on a full disk, where the graph and its index can stand still.

@@ -9,11 +9,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 )
 
-// searchLifetime is how long an interrupted search waits for a retry that advances it.
-const searchLifetime = time.Minute
+// searchLifetime is how long an interrupted search waits for a retry that advances it. A retry follows at once, and
+// can spend its timeout on the first stage.
+const searchLifetime = 2 * lacev1.WriteTimeout
+
+// ErrCheckTimeout is the cause that ends the context of a check whose caller is told to repeat it. Any other end keeps
+// no progress, since the next call with the same IDs is then a new request.
+var ErrCheckTimeout = errors.New("check of the erasure has timed out")
 
 // ErrCheckAdvanced is wrapped by the error of an interrupted check that has cleared further records for its retry.
 var ErrCheckAdvanced = errors.New("check of the erasure is incomplete")
@@ -43,7 +49,7 @@ func hashRequest(ids []block.ID) block.Hash {
 	return sha256.Sum256(encodeIntegers(nil, listSequences(ids)...))
 }
 
-// EndCheck follows the final result of CheckErasable and CheckUnanswered for ids. A later request starts again, since
+// EndCheck follows each end of CheckErasable and CheckUnanswered for ids but ErrCheckTimeout. A later request starts again, since
 // a record that they have cleared can be answered afterwards.
 func (s *Service) EndCheck(ids []block.ID) {
 	s.searches.mutex.Lock()
@@ -67,7 +73,7 @@ func (s *interruptedSearches) resume(
 	if err == nil && 0 < initialCount && initialCount < len(sequences) {
 		s.save(request, stage, block.MaxSequence) // The request's other stage may need further retries.
 	}
-	isInterrupted := err != nil && (ctx.Err() != nil || isTransient(err))
+	isInterrupted := err != nil && errors.Is(context.Cause(ctx), ErrCheckTimeout)
 	if isInterrupted && !remaining.isEmpty() && len(remaining.listed) < initialCount {
 		s.save(request, stage, remaining.listed[0])
 		return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)

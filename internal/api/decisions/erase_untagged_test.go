@@ -44,13 +44,14 @@ func TestAnsweredRecordWithoutATagIsErasableOnceClosed(t *testing.T) {
 type interruptingSequencer struct {
 	Sequencer
 	readCount int
-	cancel    context.CancelFunc
+	cancel    context.CancelCauseFunc
+	cause     error
 }
 
 func (s *interruptingSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	if filter.IncludesContent && len(filter.Sequences) > 1 {
 		if s.readCount++; s.readCount == 2 {
-			s.cancel()
+			s.cancel(s.cause)
 			return
 		}
 	}
@@ -76,10 +77,10 @@ func TestRetriesOfAnErasureContinueItsSearch(t *testing.T) {
 	} {
 		attemptCount, err := 0, ErrCheckAdvanced
 		for ; errors.Is(err, ErrCheckAdvanced) && attemptCount < 5; attemptCount++ {
-			ctx, cancel := context.WithCancel(t.Context())
-			n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
+			ctx, cancel := context.WithCancelCause(t.Context())
+			n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel, cause: ErrCheckTimeout}
 			err = check(ctx)
-			cancel()
+			cancel(nil)
 		}
 		if attemptCount < 3 || connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("%s: attempt %d returns %v, expected failed_precondition from the last page", name, attemptCount, err)
@@ -98,8 +99,8 @@ func TestProgressOfACheckServesOnlyItsOwnRequest(t *testing.T) {
 	n.receive(n.chains...)
 	n.stopTracker()
 	awaitAnswers := func() error { return nil }
-	ctx, cancel := context.WithCancel(t.Context())
-	n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
+	ctx, cancel := context.WithCancelCause(t.Context())
+	n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel, cause: ErrCheckTimeout}
 	if err := n.CheckErasable(ctx, ids, awaitAnswers); !errors.Is(err, ErrCheckAdvanced) {
 		t.Fatalf("the first attempt returns %v, expected ErrCheckAdvanced", err)
 	}
@@ -113,5 +114,28 @@ func TestProgressOfACheckServesOnlyItsOwnRequest(t *testing.T) {
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("a later request returns %v, expected failed_precondition", err)
 		}
+	}
+}
+
+func TestAbandonedCheckKeepsNoProgress(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	first := n.propose(nil)
+	ids := []block.ID{first.Block}
+	for range 119 {
+		ids = append(ids, n.propose(nil).Block)
+	}
+	n.receive(n.chains...)
+	n.stopTracker()
+	awaitAnswers := func() error { return nil }
+	ctx, cancel := context.WithCancelCause(t.Context())
+	n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel, cause: context.Canceled}
+	if err := n.CheckErasable(ctx, ids, awaitAnswers); err == nil {
+		t.Fatal("the abandoned check succeeds, expected its interruption")
+	}
+	n.chain.Sequencer = n.own
+	answer(n.chains[1], first, block.VerdictApprove)
+	n.receive(n.chains...)
+	if err := n.CheckErasable(t.Context(), ids, awaitAnswers); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("the next request returns %v, expected failed_precondition", err)
 	}
 }
