@@ -55,6 +55,8 @@ type election struct {
 	hasResigned         bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
 	unheardTicks int
+	// preferredRivals is set, by node index, for the siblings that take precedence over the current campaign.
+	preferredRivals [network.NodeCount]bool
 }
 
 // getSuccessorRank returns 0 for the node after leaderIndex and 1 for the other.
@@ -104,7 +106,17 @@ func (e *election) admitVoteRequest(request *raftpb.Message) bool {
 			e.startCampaign() // The candidate cannot get this node's vote.
 		}
 	}
+	if e.consensus.role == raft.StatePreCandidate && candidate == e.Log.Last() {
+		rival := getNodeIndex(request.GetFrom())
+		e.preferredRivals[rival] = rival < e.Self.NodeIndex
+	}
 	return true
+}
+
+// admitPreVote breaks the tie between two nodes with equal logs that campaign at once. Each grants the other's pre-vote,
+// so both would vote for themselves. The higher node index ignores that grant, which follows the rival's request.
+func (e *election) admitPreVote(response *raftpb.Message) bool {
+	return response.GetReject() || !e.preferredRivals[getNodeIndex(response.GetFrom())]
 }
 
 // forgetLeader ends the lease under which Raft ignores other candidates.
@@ -116,6 +128,7 @@ func (e *election) scheduleRetry() { e.ticksUntilCampaign = 1 + e.Random.IntN(3)
 func (e *election) startCampaign() {
 	if e.mayCampaign() {
 		e.scheduleRetry()
+		clear(e.preferredRivals[:])
 		_ = e.consensus.raft.Campaign() // It fails only for a node that is not a voter.
 	}
 }

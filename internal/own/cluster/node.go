@@ -575,6 +575,8 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 		n.election.recordFollowerContact()
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return n.election.admitVoteRequest(message), nil
+	case raftpb.MsgPreVoteResp:
+		return n.election.admitPreVote(message), nil
 	case raftpb.MsgTimeoutNow:
 		return n.election.mayCampaign(), nil
 	default:

@@ -51,3 +51,22 @@ func TestReelectedLeaderServesReadsAfterItsTailWasDiscarded(t *testing.T) {
 		c.checkError(err, nil)
 	}
 }
+
+func TestTwoNodesThatCampaignTogetherElectALeaderInOneTerm(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(32) {
+		c := startCluster(t, seed) // The nodes start together, so their ticks coincide.
+		leader, first, second := c.getRoles()
+		leader.appendRecords(1)
+		c.clock.RunFor(time.Second)
+		expectedTerm := leader.Status().Term + 1
+		c.isolate(first)
+		leader.kill()
+		c.clock.RunFor(2 * time.Second)
+		c.links.Heal()
+		c.waitUntil("a leader", func() bool { return first.isReady() && second.isReady() })
+		if term := first.Status().Term; term != expectedTerm {
+			t.Errorf("seed %d: the leader has term %d, expected %d", seed, term, expectedTerm)
+		}
+	}
+}
