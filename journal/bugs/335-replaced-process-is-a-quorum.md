@@ -8,6 +8,5 @@
   does not count the sibling even if that has admitted the replacement. A blocked loop counts nobody.
 - **Test.** simulator `TestSiblingWithOnlyAMeshLinkIsNoHolder`.
 - **Failed attempts.** None.
-- **Cost.** A node whose own chain's loop is blocked serves no reads of the graph. One window remains by argument, and only for
-  two processes with one certificate: the old one has not yet noticed that its cluster link is dead, at most 3 s of its running
-  time, and opens a new mesh link to a lagging sibling that has admitted the new one.
+- **Cost.** A node whose own chain's loop is blocked serves no reads of the graph. The check by node index left a window, which
+  [360](360-mesh-link-of-replaced-process.md) closes.

@@ -258,7 +258,7 @@ func TestRecoveryRegainsTheSiblingsDocumentsAndForks(t *testing.T) {
 func TestNodeWithAPromiseAndTheThirdNodeAreNotTwoHolders(t *testing.T) {
 	m := newMesh(t, 4, 1)
 	bound, partner, third := m.getNode(0, 0), m.getNode(0, 1), m.getNode(0, 2)
-	bound.SetExcludedSiblings(1 << third.peer.NodeIndex)
+	bound.SetExcludedSiblings(1<<third.peer.NodeIndex, [network.NodeCount]uint64{})
 	m.cutOff(partner)
 	m.publish(1, 3)
 	m.submitRevocation(bound, 2)
@@ -267,7 +267,7 @@ func TestNodeWithAPromiseAndTheThirdNodeAreNotTwoHolders(t *testing.T) {
 			t.Errorf("%s shows what the partner lacks", n.peer)
 		}
 	}
-	bound.SetExcludedSiblings(0)
+	bound.SetExcludedSiblings(0, [network.NodeCount]uint64{})
 	for _, n := range []*node{bound, third} {
 		if !m.tryShow(n, m.chains[1].Head()) || !m.RunUntil(2*heartbeatInterval, n.AreDocumentsConfirmed) {
 			t.Errorf("%s shows nothing after the release", n.peer)

@@ -92,7 +92,7 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 	q.loop.Offload(func() {
 		answer := &wire.HolderAnswer{Serial: query.Serial, AreDurable: q.durable.ContainsEach(query.Blocks)}
 		// This follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
-		if isSibling && !q.secondHolders.isCounted(sender.link.Peer().NodeIndex) {
+		if isSibling && !q.secondHolders.isCounted(sender.link) {
 			clear(answer.AreDurable)
 		}
 		if query.NeedsSecondHolder {

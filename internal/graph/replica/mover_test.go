@@ -51,7 +51,7 @@ func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
 	n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
 	m.cutPower(n)
 	m.start(n)
-	n.SetExcludedSiblings(0b110)
+	n.SetExcludedSiblings(0b110, [3]uint64{})
 	for range 20 {
 		m.publish(1, 200)
 		m.RunFor(50 * time.Millisecond)
@@ -62,7 +62,7 @@ func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
 	if m.RunFor(3 * scrubInterval); hasArchivedFile() {
 		t.Fatal("a node that no sibling counts has written to the archive")
 	}
-	n.SetExcludedSiblings(0b100)
+	n.SetExcludedSiblings(0b100, [3]uint64{})
 	if m.RunFor(2 * scrubInterval); !hasArchivedFile() {
 		t.Error("the archive is still empty, although a sibling counts the node")
 	}

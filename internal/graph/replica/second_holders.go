@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -40,8 +41,7 @@ type secondHolders struct {
 	links   *linkSet
 	trigger *eventloop.Trigger // runs askSiblings
 
-	// excludedMask has a bit for the node index of each sibling that does not count as a holder, nor counts this node.
-	excludedMask atomic.Uint32
+	admission atomic.Pointer[siblingAdmission]
 	// documents is the latest state that a sibling has confirmed, or nil.
 	documents atomic.Pointer[membership.State]
 
@@ -54,6 +54,12 @@ type secondHolders struct {
 	requestedAt map[block.ID]time.Time
 	// changed is closed at the next confirmation.
 	changed chan struct{}
+}
+
+// siblingAdmission has the arguments of SetExcludedSiblings.
+type siblingAdmission struct {
+	excludedMask uint32
+	processIDs   [network.NodeCount]uint64
 }
 
 // secondHolderLink is the state of one sibling's link.
@@ -71,21 +77,31 @@ func newSecondHolders(loop eventloop.Loop, durable blockstore.View, links *linkS
 		loop: loop, durable: durable, links: links, changed: make(chan struct{}),
 		heads: map[block.MemberID]block.ID{}, forks: map[block.ID]bool{}, requestedAt: map[block.ID]time.Time{},
 	}
+	h.admission.Store(&siblingAdmission{})
 	h.trigger = eventloop.NewTrigger(loop, 0, h.askSiblings)
 	return h
 }
 
 // SetExcludedSiblings reports, with a bit per node index, the siblings with which this node is no quorum. A block
 // that only such a pair holds could be denied by the other two processes.
-func (r *Replica) SetExcludedSiblings(mask uint32) {
-	if r.secondHolders.excludedMask.Swap(mask) != mask {
+//
+// processIDs has the Link.ProcessID of each sibling that the cluster channel admits. Any other process at that node
+// index may have been replaced, so its frontier is of no use either.
+func (r *Replica) SetExcludedSiblings(mask uint32, processIDs [network.NodeCount]uint64) {
+	if *r.secondHolders.admission.Load() != (siblingAdmission{mask, processIDs}) {
+		r.secondHolders.admission.Store(&siblingAdmission{mask, processIDs})
 		r.post(r.secondHolders.askSiblings)
 	}
 }
 
-// isCounted reports whether this node and the sibling at nodeIndex count as two holders. It is safe off the loop.
-func (h *secondHolders) isCounted(nodeIndex int) bool {
-	return h.excludedMask.Load()&(1<<nodeIndex) == 0
+func (a *siblingAdmission) admitsProcess(link network.Link) bool {
+	return a.processIDs[link.Peer().NodeIndex] == link.ProcessID()
+}
+
+// isCounted reports whether this node and the sibling on link count as two holders. It is safe off the loop.
+func (h *secondHolders) isCounted(link network.Link) bool {
+	admission := h.admission.Load()
+	return admission.excludedMask&(1<<link.Peer().NodeIndex) == 0 && admission.admitsProcess(link)
 }
 
 // SelectUnconfirmed returns those of ids that no sibling is known to hold durably, and asks the siblings for them. The
@@ -133,7 +149,7 @@ func (r *Replica) awaitConfirmation(ctx context.Context, subject string, isConfi
 }
 
 func (h *secondHolders) hasCountedLink() bool {
-	return h.links.siblingMask.Load()&^h.excludedMask.Load() != 0
+	return h.links.siblingMask.Load()&^h.admission.Load().excludedMask != 0
 }
 
 func (h *secondHolders) getChanged() <-chan struct{} {
@@ -201,7 +217,7 @@ func (h *secondHolders) askSiblings() {
 func (h *secondHolders) sendQueries(siblings ...*connection) {
 	count := min(h.pruneQueue(), maxAskedBlockCount)
 	siblings = slices.DeleteFunc(siblings, func(sibling *connection) bool {
-		return sibling.isClosed || len(sibling.secondHolder.asked) > 0 || !h.isCounted(sibling.link.Peer().NodeIndex)
+		return sibling.isClosed || len(sibling.secondHolder.asked) > 0 || !h.isCounted(sibling.link)
 	})
 	if count == 0 || len(siblings) == 0 {
 		return
@@ -226,7 +242,7 @@ func (h *secondHolders) handleAnswer(sibling *connection, answer *wire.HolderAns
 	if len(state.asked) == 0 || len(answer.AreDurable) != len(state.asked[0]) {
 		return errors.New("the holder answer matches no query")
 	}
-	if slices.Contains(answer.AreDurable, true) && h.isCounted(sibling.link.Peer().NodeIndex) {
+	if slices.Contains(answer.AreDurable, true) && h.isCounted(sibling.link) {
 		h.recordBlocks(state.asked[0], answer.AreDurable)
 	}
 	switch state.asked = state.asked[1:]; {

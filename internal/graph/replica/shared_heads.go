@@ -53,7 +53,7 @@ func (r *Replica) collectSiblingSequences() map[block.MemberID]uint64 {
 	sequences := map[block.MemberID]uint64{}
 	siblings, _ := r.links.partition()
 	for _, sibling := range siblings {
-		if r.secondHolders.isCounted(sibling.link.Peer().NodeIndex) {
+		if r.secondHolders.isCounted(sibling.link) {
 			for creator, sequence := range sibling.neighbor.AdvertisedSequences() {
 				sequences[creator] = max(sequences[creator], sequence)
 			}

@@ -109,11 +109,11 @@ func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
 
 func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
 	return len(sibling.frontiers.queued) > 0 ||
-		f.holders.documents.Load() != f.registry.State() && f.holders.isCounted(sibling.link.Peer().NodeIndex)
+		f.holders.documents.Load() != f.registry.State() && f.holders.isCounted(sibling.link)
 }
 
 func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
-	isCounted := f.holders.isCounted(sibling.link.Peer().NodeIndex)
+	isCounted := f.holders.isCounted(sibling.link)
 	answer := &wire.FrontierAnswer{
 		CountsReceiver:        isCounted,
 		IsRecovered:           f.recovery.isComplete.Load(),
@@ -151,16 +151,17 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 	}
 	state.isAnswered = true
 	f.ownHolders.recordReported(answer.ExportableHead)
-	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.isCounted(sender.link.Peer().NodeIndex) {
+	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.isCounted(sender.link) {
 		f.holders.recordDocuments(state.documents)
 	}
-	if len(state.asked) == 0 || state.queryRequestCount != sender.exchange.CountRequests() || !f.registry.IsDurable() {
+	if len(state.asked) == 0 || state.queryRequestCount != sender.exchange.CountRequests() || !f.registry.IsDurable() ||
+		!f.holders.admission.Load().admitsProcess(sender.link) {
 		f.finishQuery(sender)
 		return
 	}
 	frontier := &siblingFrontier{
 		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
-		isQuorum: answer.CountsReceiver && f.holders.isCounted(sender.link.Peer().NodeIndex),
+		isQuorum: answer.CountsReceiver && f.holders.isCounted(sender.link),
 		forked:   answer.Forked, isTruncated: answer.IsTruncated,
 	}
 	deliver := func() {

@@ -73,6 +73,7 @@ type scriptedLink struct {
 }
 
 func (l *scriptedLink) Peer() network.Peer            { return l.peer }
+func (l *scriptedLink) ProcessID() uint64             { return 0 }
 func (l *scriptedLink) IsStandby() bool               { return false }
 func (l *scriptedLink) RoundTrip() time.Duration      { return 0 }
 func (l *scriptedLink) Send([]byte)                   {}

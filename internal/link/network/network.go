@@ -34,6 +34,9 @@ func (p Peer) String() string { return fmt.Sprintf("%s/%d", p.Member, p.NodeInde
 // after reconnection. Every method is safe for concurrent use and none blocks.
 type Link interface {
 	Peer() Peer
+	// ProcessID tells apart two processes of a sibling that have one certificate. It is equal on the mesh and
+	// cluster links to one process, and 0 for another organization.
+	ProcessID() uint64
 	// IsStandby reports that another node of this organization holds the
 	// primary link to the peer's organization. Both ends agree on it.
 	IsStandby() bool

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ const handshakeTimeout = 4 * time.Second
 // After the TLS handshake come three hellos: from the dialer, the acceptor and
 // the dialer again, which gives each side one round-trip sample. A hello is
 // the network ID and one byte, which is 1 if the sender regards the link as standby.
+// Between siblings, the sender's big-endian process ID follows, except on the Documents channel.
 const helloBytes = len(block.Hash{}) + 1
 
 // handshake is one connection on its way to becoming a link.
@@ -40,6 +42,7 @@ type handshake struct {
 	// Set by exchangeHellos. A link with a refusal is only for Options.RefusalHandler.
 	refusal       error
 	isPeerStandby bool
+	peerProcessID uint64
 	roundTrip     time.Duration
 }
 
@@ -210,12 +213,15 @@ func (h *handshake) exchangeHellos(ctx context.Context) error {
 }
 
 func (h *handshake) writeHello() error {
-	var hello [helloBytes]byte
-	copy(hello[:], h.transport.options.NetworkID[:])
+	hello := make([]byte, helloBytes)
+	copy(hello, h.transport.options.NetworkID[:])
 	if h.target.IsStandby {
 		hello[helloBytes-1] = 1
 	}
-	_, err := h.tls.Write(hello[:])
+	if h.hasProcessIDs() {
+		hello = binary.BigEndian.AppendUint64(hello, h.transport.processID)
+	}
+	_, err := h.tls.Write(hello)
 	return err
 }
 
@@ -228,5 +234,12 @@ func (h *handshake) readHello() error {
 		return fmt.Errorf("peer belongs to network %s, expected %s", networkID, expected)
 	}
 	h.isPeerStandby = hello[helloBytes-1] == 1
+	if h.hasProcessIDs() {
+		return binary.Read(h.tls, binary.BigEndian, &h.peerProcessID)
+	}
 	return nil
+}
+
+func (h *handshake) hasProcessIDs() bool {
+	return h.endpoint.peer.Member == h.transport.options.Self.Member && h.endpoint.channel != Documents
 }

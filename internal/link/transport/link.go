@@ -16,6 +16,7 @@ type link struct {
 	certificate  *x509.Certificate
 	options      *Options
 	target       Target // as of the handshake
+	processID    uint64
 	isStandby    bool
 	isUnverified bool
 	openedAt     time.Time
@@ -37,6 +38,7 @@ func newLink(h *handshake, socket *socket) *link {
 		endpoint:     h.endpoint,
 		certificate:  h.tls.ConnectionState().PeerCertificates[0],
 		target:       h.target,
+		processID:    h.peerProcessID,
 		isUnverified: h.isUnverified,
 		options:      &h.transport.options,
 		// While two rosters differ, a link that either end relies on is primary.
@@ -55,6 +57,8 @@ func newLink(h *handshake, socket *socket) *link {
 }
 
 func (l *link) Peer() network.Peer { return l.peer }
+
+func (l *link) ProcessID() uint64 { return l.processID }
 
 func (l *link) IsStandby() bool { return l.isStandby }
 

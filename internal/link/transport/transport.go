@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"slices"
@@ -121,6 +122,7 @@ type route struct {
 // Transport maintains the links of one node.
 type Transport struct {
 	options        Options
+	processID      uint64 // what the siblings get from Link.ProcessID; never 0
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -145,6 +147,7 @@ func Start(options Options) *Transport {
 		options.KeepaliveInterval = defaultKeepaliveInterval
 	}
 	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
+	t.processID = rand.Uint64() | 1
 	t.generations = map[network.Peer]uint64{}
 	t.loadGenerations()
 	t.renewal.certificate = options.Certificate()

@@ -27,6 +27,10 @@ func TestSiblingsGetBothChannels(t *testing.T) {
 		if sender.Peer() != makePeer(1, 2) || receiver.Peer() != makePeer(1, 0) {
 			t.Errorf("peers are %s and %s", sender.Peer(), receiver.Peer())
 		}
+		if sender.ProcessID() != second.processID || receiver.ProcessID() != first.processID ||
+			first.processID == second.processID {
+			t.Errorf("%s links have the process IDs %d and %d", name, sender.ProcessID(), receiver.ProcessID())
+		}
 		if sender.RoundTrip() <= 0 || receiver.RoundTrip() <= 0 {
 			t.Errorf("round trips are %s and %s, expected measurements", sender.RoundTrip(), receiver.RoundTrip())
 		}

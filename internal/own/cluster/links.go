@@ -151,7 +151,7 @@ func (n *Node) HandleOpen(link network.Link) {
 // CloseLinks makes the siblings treat the node as absent until its loop greets them on new links. It is safe for
 // concurrent use.
 func (n *Node) CloseLinks(reason error) {
-	n.options.Graph.SetExcludedSiblings(1<<network.NodeCount - 1)
+	n.options.Graph.SetExcludedSiblings(1<<network.NodeCount-1, [network.NodeCount]uint64{})
 	for index := range n.latestLinks {
 		if link := n.latestLinks[index].Load(); link != nil {
 			(*link).Close(reason)

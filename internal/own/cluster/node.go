@@ -401,12 +401,16 @@ func (n *Node) Advance() error {
 // since only the hellos show whether either process has been replaced.
 func (n *Node) reportExcludedSiblings() {
 	var mask uint32
+	var processIDs [network.NodeCount]uint64
 	for _, peer := range n.siblings {
+		if peer.isAdmitted {
+			processIDs[peer.nodeIndex] = peer.link.ProcessID()
+		}
 		if !n.consensus.isStarted() || n.supersededReason != "" || !peer.isAdmitted || n.record.excludes(peer) {
 			mask |= 1 << peer.nodeIndex
 		}
 	}
-	n.options.Graph.SetExcludedSiblings(mask)
+	n.options.Graph.SetExcludedSiblings(mask, processIDs)
 }
 
 func (n *Node) advanceConsensus() error {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -30,8 +31,8 @@ type Graph interface {
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()
 	// SetExcludedSiblings has a bit for the node index of each sibling with which the node is no quorum. It precedes a
-	// promise, and is safe for concurrent use.
-	SetExcludedSiblings(mask uint32)
+	// promise, and is safe for concurrent use. processIDs has the Link.ProcessID of each admitted sibling.
+	SetExcludedSiblings(mask uint32, processIDs [network.NodeCount]uint64)
 	// StartPartnerBarrier returns whether the graph holds, by then, what the sibling's holds after the call.
 	StartPartnerBarrier(nodeIndex int) (isPassed func() bool)
 }

@@ -235,9 +235,9 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return quota.NoReferenceLimit()
 }
 
-func (n *node) RecoverFromOneSibling(int)  { n.oneSiblingRecoveryCount++ }
-func (n *node) ResumeRecovery()            {}
-func (n *node) SetExcludedSiblings(uint32) {}
+func (n *node) RecoverFromOneSibling(int)                             { n.oneSiblingRecoveryCount++ }
+func (n *node) ResumeRecovery()                                       {}
+func (n *node) SetExcludedSiblings(uint32, [network.NodeCount]uint64) {}
 
 func (n *node) StartPartnerBarrier(nodeIndex int) func() bool {
 	return func() bool { return !n.cluster.nodes[nodeIndex].isGraphBlocked }

@@ -96,17 +96,17 @@ func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return *cmp.Or(f.referenceLimit, new(quota.NoReferenceLimit()))
 }
 
-func (f *fixture) IsCatchingUp() bool                  { return f.isCatchingUp }
-func (f *fixture) RecoverFromOneSibling(int)           {}
-func (f *fixture) ResumeRecovery()                     {}
-func (f *fixture) SetExcludedSiblings(uint32)          {}
-func (f *fixture) StartPartnerBarrier(int) func() bool { return nil }
-func (f *fixture) IsBarred(block.MemberID) bool        { return false }
-func (f *fixture) GetPublishInterval() time.Duration   { return 100 * time.Millisecond }
-func (f *fixture) Publish(signed block.Range)          { f.published = append(f.published, signed) }
-func (f *fixture) SetRecoveredOwnSequence(uint64)      {}
-func (f *fixture) FetchTargets([]block.Range)          {}
-func (f *fixture) maySign() bool                       { return f.isSigningAllowed }
+func (f *fixture) IsCatchingUp() bool                                    { return f.isCatchingUp }
+func (f *fixture) RecoverFromOneSibling(int)                             {}
+func (f *fixture) ResumeRecovery()                                       {}
+func (f *fixture) SetExcludedSiblings(uint32, [network.NodeCount]uint64) {}
+func (f *fixture) StartPartnerBarrier(int) func() bool                   { return nil }
+func (f *fixture) IsBarred(block.MemberID) bool                          { return false }
+func (f *fixture) GetPublishInterval() time.Duration                     { return 100 * time.Millisecond }
+func (f *fixture) Publish(signed block.Range)                            { f.published = append(f.published, signed) }
+func (f *fixture) SetRecoveredOwnSequence(uint64)                        {}
+func (f *fixture) FetchTargets([]block.Range)                            {}
+func (f *fixture) maySign() bool                                         { return f.isSigningAllowed }
 func (f *fixture) checkOwnBlocks() (block.ID, error) {
 	return f.options.Store.Committed().Head(f.options.Self.Member), nil
 }

@@ -204,3 +204,34 @@ func TestSiblingWithOnlyAMeshLinkIsNoHolder(t *testing.T) {
 	s.checkAnswers(id, nodes...)
 	s.CheckFinalState()
 }
+
+// A replaced process can open a mesh link before it notices that its cluster link is dead.
+func TestMeshLinkOfAProcessThatTheClusterChannelHasNotAdmittedIsNoHolder(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	nodes := s.Organizations[0].Nodes
+	setMeshProcess := func(id uint64) {
+		for _, node := range nodes[:2] {
+			s.mesh.SetProcessID(node.peer, id)
+			for _, link := range s.mesh.ListLinks(node.peer) {
+				s.mesh.ResetLink(link)
+			}
+		}
+		s.Clock.RunFor(3 * time.Second)
+	}
+	setMeshProcess(nodes[0].processCount + 1)
+	id := s.Organizations[1].appendAndWait(1)[0].ID
+	for _, node := range nodes {
+		if node.tryShow(id, 3*time.Second) || node.tryFrontierBarrier() {
+			t.Fatalf("%v takes a process that is not admitted for a second holder", node)
+		}
+	}
+	nodes[2].Kill()
+	nodes[2].Start()
+	if s.Clock.RunUntil(5*time.Second, nodes[2].Core().Replica.IsRecovered) {
+		t.Fatalf("%v has recovered from processes that are not admitted", nodes[2])
+	}
+	setMeshProcess(nodes[0].processCount)
+	s.checkAnswers(id, nodes...)
+	s.CheckFinalState()
+}

@@ -58,6 +58,8 @@ type Node struct {
 	dataLossCount int
 	// outbidLossCount is the organization's sum of dataLossCount at the node's last cluster.ErrOutbid.
 	outbidLossCount int
+	// processCount numbers the node's processes.
+	processCount uint64
 	// isFromBeforeRestore is set while the disk is one that a restore of all three nodes has discarded, and its node
 	// has not been ready. It can hold blocks that the restore has lost, which no other node may ever expose.
 	isFromBeforeRestore bool
@@ -148,6 +150,9 @@ func (n *Node) Start() {
 		return
 	}
 	n.process = started
+	n.processCount++
+	s.mesh.SetProcessID(n.peer, n.processCount)
+	s.cluster.SetProcessID(n.peer, n.processCount)
 	s.mesh.Attach(n.peer, n.wrapMeshHandler(started.core.Replica))
 	s.documents.Attach(n.peer, started.core.Replica.NewDocumentHandler())
 	s.cluster.Attach(n.peer, started.core.Sequencer)

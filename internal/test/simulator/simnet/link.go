@@ -20,6 +20,7 @@ type link struct {
 	host          *host
 	handler       network.Handler // nil once the process has stopped
 	generation    uint64
+	processID     uint64
 	remote        *link
 	isStandby     bool
 	isClosed      bool
@@ -47,6 +48,7 @@ type packet struct {
 
 func (l *link) Peer() network.Peer { return l.remote.host.peer }
 func (l *link) Generation() uint64 { return l.remote.generation }
+func (l *link) ProcessID() uint64  { return l.remote.processID }
 func (l *link) IsStandby() bool    { return l.isStandby }
 
 func (l *link) RoundTrip() time.Duration {

@@ -69,6 +69,7 @@ type host struct {
 type process struct {
 	handler    network.Handler // nil while no process runs
 	generation uint64
+	id         uint64
 }
 
 type formerProcess struct {
@@ -178,6 +179,9 @@ func (n *Network) SetGeneration(peer network.Peer, generation uint64) {
 	n.getHost(peer).generation = generation
 }
 
+// SetProcessID sets the process ID that the node's later links present.
+func (n *Network) SetProcessID(peer network.Peer, id uint64) { n.getHost(peer).id = id }
+
 // Duplicate keeps the attached handler of a node running beside the next one.
 // It has the links to the nodes for which isReachedBy holds at each moment, until detach is called.
 func (n *Network) Duplicate(peer network.Peer, isReachedBy func(remote network.Peer) bool) (detach func()) {
@@ -281,6 +285,7 @@ func (n *Network) openLinks(opened *route) {
 			host:        end,
 			handler:     reached.handler,
 			generation:  reached.generation,
+			processID:   reached.id,
 			isStandby:   opened.isStandby,
 			lastHeardAt: n.scheduler.Elapsed(),
 		}
