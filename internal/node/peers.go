@@ -25,8 +25,11 @@ func selectTargets(
 		target := transport.Target{Peer: network.Peer{Member: self.Member, NodeIndex: nodeIndex}}
 		if address := getSiblingAddress(mesh, own, nodeIndex); nodeIndex > self.NodeIndex {
 			target.Address = address
-		} else if needsCallback(mesh, address) {
-			target.CallbackAddress = address
+		} else {
+			target.QueryAddress = address
+			if needsCallback(mesh, address) {
+				target.CallbackAddress = address
+			}
 		}
 		if nodeIndex != self.NodeIndex {
 			siblings = append(siblings, target)

@@ -13,9 +13,15 @@ import (
 // Callback is the channel on which a node asks the sibling at Target.CallbackAddress whether it has dialed a
 // connection. A sibling gets content, so on the port that faces other members its key alone must not admit it.
 //
-// After the hellos, the dialer sends that connection's channelBinding. The answer is one byte, which is 1 if the
-// acceptor has dialed it.
+// After the hellos, the dialer sends that connection's channelBinding. The answer is one byte of flags.
 const Callback Channel = "lace-callback/1"
+
+const (
+	// flagDialed is set if the acceptor has dialed the connection.
+	flagDialed = 1 << iota
+	// flagOtherProcess is set if the acceptor has a mesh link to another process with the dialer's node index.
+	flagOtherProcess
+)
 
 // refusedLinkDuration lets the dialer read what Options.RefusalHandler sends.
 const refusedLinkDuration = 500 * time.Millisecond
@@ -64,11 +70,16 @@ func (h *handshake) verifyDialer(ctx context.Context) error {
 	}
 	callback := &handshake{dialed: &endpoint{Callback, h.endpoint.peer}, queriedBinding: binding}
 	l, err := h.transport.connect(ctx, callback, address)
+	if err == nil {
+		l.Close(nil)
+		if callback.callbackFlags&flagDialed == 0 {
+			err = errNotDialed
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("a sibling that dials mesh.listen must answer at its address %s, "+
 			"from mesh.siblings or the roster: %w", address, err)
 	}
-	l.Close(nil)
 	return nil
 }
 
@@ -88,7 +99,10 @@ func (h *handshake) exchangeCallback() error {
 			return err
 		}
 		if _, isPending := h.transport.pendingDials.Load(pendingDial{h.endpoint.peer, h.queriedBinding}); isPending {
-			answer[0] = 1
+			answer[0] = flagDialed
+		}
+		if h.transport.hasOtherProcess(h.endpoint.peer, h.peerProcessID) {
+			answer[0] |= flagOtherProcess
 		}
 		_, err := h.tls.Write(answer[:])
 		return err
@@ -96,11 +110,7 @@ func (h *handshake) exchangeCallback() error {
 	if _, err := h.tls.Write(h.queriedBinding[:]); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(h.tls, answer[:]); err != nil {
-		return err
-	}
-	if answer[0] != 1 {
-		return errNotDialed
-	}
-	return nil
+	_, err := io.ReadFull(h.tls, answer[:])
+	h.callbackFlags = answer[0]
+	return err
 }

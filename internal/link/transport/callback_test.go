@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 )
 
 func TestSiblingIsAdmittedOnlyFromTheNodeAtItsAddress(t *testing.T) {
@@ -58,4 +59,29 @@ func TestOnlySiblingsGetAnAnswerToACallback(t *testing.T) {
 	if err == nil || errors.Is(err, errNotDialed) {
 		t.Errorf("the callback of another organization returned %v, expected a failed handshake", err)
 	}
+}
+
+func TestProcessDialsNoPeerWhileASiblingIsLinkedToItsReplacement(t *testing.T) {
+	sibling, successor, peer := startNode(t, makePeer(1, 0)), startNode(t, makePeer(1, 2)), startNode(t, makePeer(2, 2))
+	replaced := startNode(t, makePeer(1, 2), func(options *Options) { options.KeepaliveInterval = 20 * time.Millisecond })
+	replaced.certificate.Store(successor.certificate.Load())
+	siblingTarget := Target{Peer: sibling.options.Self, QueryAddress: sibling.getAddress()}
+	peer.SetTargets([]Target{{Peer: successor.options.Self}})
+	successor.SetTargets([]Target{siblingTarget})
+	sibling.SetTargets([]Target{successor.getTarget()})
+	await(t, sibling.mesh.opened)
+	if successor.queryOtherProcess(siblingTarget) {
+		t.Error("the sibling reports another process to the one that it is linked to")
+	}
+
+	replaced.SetTargets([]Target{siblingTarget})
+	waitUntil(t, "the process learns of its replacement", replaced.isReplaced.Load)
+	replaced.SetTargets([]Target{siblingTarget, peer.getTarget()})
+	time.Sleep(10 * minBackoff)
+	if count := len(peer.mesh.opened); count > 0 {
+		t.Fatalf("the replaced process has opened %d links to the peer", count)
+	}
+
+	successor.Close()
+	await(t, peer.mesh.opened)
 }

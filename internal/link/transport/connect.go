@@ -32,7 +32,9 @@ const (
 func (t *Transport) keepDialing(ctx context.Context, key endpoint, address string) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		if l, err := t.dial(ctx, key, address); err == nil {
+		if t.isReplaced.Load() && key.peer.Member != t.options.Self.Member {
+			backoff = maxBackoff
+		} else if l, err := t.dial(ctx, key, address); err == nil {
 			t.serveLink(l)
 			// A link that closes at once does not reset the backoff.
 			if time.Since(l.openedAt) > maxBackoff {

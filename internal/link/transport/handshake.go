@@ -31,8 +31,9 @@ type handshake struct {
 	tls                 *tls.Conn
 	// offeredProtocols are the ALPN names of an accepted connection.
 	offeredProtocols []string
-	// queriedBinding is the connection that a Callback asks about.
+	// queriedBinding is the connection that a Callback asks about, and callbackFlags the answer.
 	queriedBinding channelBinding
+	callbackFlags  byte
 
 	// Set by verifyConnection.
 	endpoint endpoint

@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -102,7 +103,9 @@ type Target struct {
 	Address string
 	// CallbackAddress, unless it is empty, is where a peer that dials must confirm the connection; see Callback.
 	CallbackAddress string
-	IsStandby       bool
+	// QueryAddress is where a sibling that dials is asked whether this process has been replaced.
+	QueryAddress string
+	IsStandby    bool
 	// IsPeer marks a target of SetDocumentTargets with which a mesh link is expected.
 	IsPeer bool
 }
@@ -133,6 +136,8 @@ type Transport struct {
 
 	siblingDialer, peerDialer dialer.Dialer
 	pendingDials              sync.Map // set of pendingDial
+	// isReplaced suspends the dials to other organizations, each of which would displace a link of the other process.
+	isReplaced atomic.Bool
 
 	mutex  sync.Mutex
 	routes map[endpoint]*route
@@ -159,6 +164,7 @@ func Start(options Options) *Transport {
 		t.goroutines.Go(func() { t.acceptConnections(listener) })
 	}
 	t.goroutines.Go(t.runTimer)
+	t.goroutines.Go(t.detectReplacement)
 	return t
 }
 
@@ -263,6 +269,8 @@ func (t *Transport) serveLink(l *link) {
 	defer t.unregisterLink(l)
 	if l.peer.Member != t.options.Self.Member {
 		t.goroutines.Go(t.storeGenerations) // A slow disk must not delay the link.
+	} else if l.channel == Mesh {
+		t.isReplaced.Store(false)
 	}
 	if previous != nil {
 		previous.Close(errReplaced)
