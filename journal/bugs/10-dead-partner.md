@@ -8,7 +8,7 @@
 - **Fix.** The proofs below need a node that disappears without a word. On SIGTERM, a node now asks both siblings first. If it has
   lost one, it promises to the other and waits for the voucher, which binds only itself. If the third node is back, it stays until
   it has released its partner. A stalled disk no longer causes a pairing either ([229](229-slow-disk-stays-excluded.md)).
-  A planned stop soon after a sibling's file system hangs is not covered ([286](286-restart-soon-after-disk-freezes.md)).
+  A planned stop also tests the siblings' disks ([286](286-restart-soon-after-disk-freezes.md)).
 - **Test.** sequencer `TestPlannedRestartRightAfterASiblingsFailureNeedsNoAnswerFromIt`, `TestPlannedStopBindsNoSibling` and
   `TestPlannedStopCompletesTheReleaseOfItsPartner`. `dead_partner_blocks_two_healthy_nodes.py` and
   `restart_right_after_sibling_dies.py` in `testdata/known-issues` use SIGKILL, and are expected to fail.

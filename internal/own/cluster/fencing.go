@@ -161,7 +161,8 @@ func (f *fence) announce() {
 	if f.record.durableIncarnation != f.incarnation {
 		return
 	}
-	isStalled := f.consensus.getStallTicks() >= stalledWriteTicks
+	isStalled := f.consensus.getStallTicks() >= stalledWriteTicks ||
+		f.record.isProbeOverdue() && f.record.isDurablyUnpaired()
 	hello := clusterwire.Hello{
 		Identities: f.record.Identities, Certificates: f.record.Certificates,
 		IsStarted: f.consensus.isStarted() && (!isStalled || f.record.isDurablyUnpaired()), IsStalled: isStalled,

@@ -50,8 +50,9 @@ type session struct {
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// isStopping is set by its StopQuery, and stopAnswer is its latest answer to this node's.
-	isStopping bool
-	stopAnswer *clusterwire.StopAnswer
+	isStopping      bool
+	isStopAnswerDue bool
+	stopAnswer      *clusterwire.StopAnswer
 	// isGraphProbed reports whether the probe of a stalled sibling's graph has passed. It is nil without a probe.
 	isGraphProbed func() bool
 	// hasReportedGraph is set once such a probe has passed.

@@ -159,14 +159,15 @@ func Open(options Options) (*Node, error) {
 	n.consensus = &consensus{Options: n.options, siblings: n.siblings, record: n.record}
 	n.fence = &fence{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
 	n.recovery = &recovery{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
+	n.stopping = &stopping{siblings: n.siblings, recovery: n.recovery, record: n.record}
 	n.pairing = &pairing{
+		stopping:  n.stopping,
 		Options:   n.options,
 		siblings:  n.siblings,
 		consensus: n.consensus,
 		recovery:  n.recovery,
 		record:    n.record,
 	}
-	n.stopping = &stopping{siblings: n.siblings, recovery: n.recovery, record: n.record}
 	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
@@ -393,6 +394,7 @@ func (n *Node) Advance() error {
 	n.pairing.answerReleaseQueries()
 	n.reportExcludedSiblings()
 	n.record.startWrite()
+	n.stopping.answerQueries()
 	return n.recovery.answerQueries()
 }
 

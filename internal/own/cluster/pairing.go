@@ -53,6 +53,7 @@ type pairing struct {
 	consensus *consensus
 	recovery  *recovery
 	record    *recordFile
+	stopping  *stopping
 
 	// isReleasing is set from the request of a release to its answer, which repeats releaseSerial.
 	isReleasing   bool
@@ -201,9 +202,17 @@ func (p *pairing) dropPromise() {
 	p.consensus.raft.ReportUnreachable(excluded.getRaftID())
 }
 
+// isForPlannedStop reports that a promise to peer, or from it, would bind only a node that stops or has stopped. It
+// outlasts the third node's stall, since a graph that can be reported now may be blocked at the restart.
+func (p *pairing) isForPlannedStop(peer *sibling) bool {
+	return p.stopping.isActive && p.record.Voucher != peer.getRaftID() ||
+		peer != p.getPartner() && (peer.isStopping || !peer.isPresent())
+}
+
 func (p *pairing) advance() {
 	for _, peer := range p.siblings {
-		if p.siblings.getOther(peer).canServeRecovery() {
+		third := p.siblings.getOther(peer)
+		if third.isPresent() || third.canServeRecovery() && !p.isForPlannedStop(peer) {
 			p.unpair(peer)
 		} else if p.mayVouchFor(peer) {
 			p.record.Voucher = peer.getRaftID()

@@ -105,6 +105,8 @@ type recordFile struct {
 	isWriting bool
 	// isRewriteDue requests a write of the unchanged record.
 	isRewriteDue bool
+	// isProbed is set from a sibling's planned stop until the record is durable again.
+	isProbed bool
 	// durableTick is the last tick at which the record was durable.
 	durableTick uint64
 	// durableIncarnation is this node's in the file.
@@ -133,6 +135,11 @@ func (f *recordFile) isDurable() bool {
 // getPendingTicks returns for how long the record has not been durable.
 func (f *recordFile) getPendingTicks() uint64 { return f.options.Executor.TickCount() - f.durableTick }
 
+// isProbeOverdue reports that the disk has not completed the write that a sibling's planned stop waits for.
+func (f *recordFile) isProbeOverdue() bool {
+	return f.isProbed && f.getPendingTicks() >= stopProbeTicks
+}
+
 // isDurablyWithoutVoucher reports that no crash can bring back a voucher, whatever else is being written.
 func (f *recordFile) isDurablyWithoutVoucher() bool {
 	return f.isFileWithoutVoucher && f.written.Voucher == raft.None && f.Voucher == raft.None
@@ -146,7 +153,7 @@ func (f *recordFile) isDurablyUnpaired() bool {
 
 func (f *recordFile) startWrite() {
 	if f.isDurable() {
-		f.durableTick = f.options.Executor.TickCount()
+		f.durableTick, f.isProbed = f.options.Executor.TickCount(), false
 	}
 	if f.isWriting || f.isDurable() {
 		return

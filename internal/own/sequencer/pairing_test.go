@@ -369,3 +369,32 @@ func TestNodeRestartsBesideASiblingWhoseDiskHangsDuringItsRecovery(t *testing.T)
 	c.waitUntil("the restarted node", restarted.isReady)
 	restarted.appendRecords(1)
 }
+
+func TestPlannedRestartRightAfterASiblingsDiskHangsNeedsNothingFromIt(t *testing.T) {
+	for name, isGraphBlocked := range map[string]bool{"whole file system": true, "only fsync": false} {
+		for index := range 6 {
+			t.Run(name, func(t *testing.T) {
+				c := startCluster(t, 1)
+				stalled, restarted := c.nodes[index%3], c.nodes[(index+1+index/3)%3]
+				restarted.appendRecords(3)
+				c.clock.RunFor(time.Second)
+				stalled.loop.SetJobsHanging(true)
+				stalled.isGraphBlocked = isGraphBlocked
+				restarted.stopGracefully()
+				c.clock.RunFor(time.Duration(index) * time.Second)
+				restarted.start()
+				c.waitUntil("the restarted node", restarted.isReady)
+				if restarted.oneSiblingRecoveryCount != 1 {
+					t.Fatal("the graph of the restarted node needs that of the stalled one")
+				}
+				restarted.appendRecords(1)
+				stalled.loop.SetJobsHanging(false)
+				stalled.isGraphBlocked = false
+				c.checkAcknowledged()
+				c.waitUntil("the release", func() bool {
+					return !slices.ContainsFunc(c.nodes[:], func(each *node) bool { return each.Status().HasPairingState })
+				})
+			})
+		}
+	}
+}
