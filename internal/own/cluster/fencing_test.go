@@ -95,3 +95,29 @@ func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalHelloAdmitsNoSibling(t *testing.T) {
+	clock := scheduler.New(0)
+	newFence := func(nodeIndex int) *fence {
+		options := &Options{
+			Process: new(Process), Executor: NewExecutor(clock.NewLoop(), Hooks{}), Random: clock.NewRandom(),
+			Self: network.Peer{NodeIndex: nodeIndex},
+		}
+		f := &fence{Options: options, record: new(recordFile), consensus: new(consensus), siblings: newSiblings(nodeIndex)}
+		f.chooseIncarnation()
+		return f
+	}
+	dialer, acceptor := newFence(0), newFence(1)
+	acceptor.announced.Incarnations = [...]clusterwire.Incarnation{dialer.incarnation, acceptor.incarnation, {}}
+	peer := dialer.siblings.get(1)
+	peer.link = fakeLink{}
+	for _, isRefusal := range []bool{false, true} {
+		hello := acceptor.addAges(acceptor.announced)
+		if isRefusal {
+			hello = refusalHandler{acceptor}.createHello()
+		}
+		if err := dialer.mergeHello(peer, hello); err != nil || dialer.mayAdmit(peer) == isRefusal {
+			t.Errorf("with isRefusal %t, mayAdmit is %t and the error %v", isRefusal, dialer.mayAdmit(peer), err)
+		}
+	}
+}

@@ -16,11 +16,18 @@ func (h refusalHandler) HandleOpen(link network.Link) {
 	h.fence.Executor.Post(func() error {
 		if h.fence.announced != (clusterwire.Hello{}) {
 			var writer clusterwire.FrameWriter
-			writer.Add(h.fence.addAges(h.fence.announced))
+			writer.Add(h.createHello())
 			writer.Flush(link.Send)
 		}
 		return nil
 	})
+}
+
+// createHello omits this node's own incarnation, so that the dialer does not admit it on a link that it never reads.
+func (h refusalHandler) createHello() *clusterwire.Hello {
+	hello, selfIndex := h.fence.addAges(h.fence.announced), h.fence.Self.NodeIndex
+	hello.Incarnations[selfIndex], hello.Ages[selfIndex], hello.IsStarted = clusterwire.Incarnation{}, 0, false
+	return hello
 }
 
 func (refusalHandler) HandleReadable(network.Link) {}
