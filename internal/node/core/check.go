@@ -160,11 +160,12 @@ func compareWithLaterBlocks(options *CheckOptions, view blockstore.View, logHead
 			return fmt.Sprintf("the graph has another block at the sequence of the log's block %s", logHead), err
 		}
 	}
-	// A follower's log can lag its graph a little, and a backup's graph is later than its log.
+	// A follower's log can lag its graph a little, and a backup's graph is later than its log. The clock may have
+	// gone back between the two.
 	getTime := func(stored blockstore.StoredRange) time.Time {
 		return slices.MaxFunc(stored.Times.List(stored.Count), time.Time.Compare)
 	}
-	isLag := logHead.Sequence > 0 && getTime(last).Sub(getTime(first)) <= maxLogLag
+	isLag := logHead.Sequence > 0 && getTime(last).Sub(getTime(first)).Abs() <= maxLogLag
 	if isLag || (datadir.Marks{FS: options.FS, Path: options.Directory}).IsRestored() {
 		return "", nil
 	}
