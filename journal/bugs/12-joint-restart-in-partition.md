@@ -9,8 +9,10 @@
   signature at the sequence of x and convicts the member. For two restarts, cut the third node off at d. A mark of a planned stop
   does not help, since a snapshot of a stopped node has it too.
 - **What remains.** Run 2 has two or three bad disks, so acknowledged appends alone would not need the wait. `lace override peers` is
-  the choice of an operator who knows that. One case escapes the proof and is not built: if the third node has kept running and
-  holds a voucher for one of the two, its log covers every commit, so it could confirm the chain.
-- **Test.** `testdata/known-issues/restart_in_partition_stops_appends.py`, expected to fail.
+  the choice of an operator who knows that. One case escapes the proof and is fixed: the third node has kept running and
+  holds a voucher for one of the two. That one now starts as if the other's answer were late, and the other waits up to 3 s for
+  it. Both are delays of messages, so they need no new argument for safety.
+- **Test.** `testdata/known-issues/restart_in_partition_stops_appends.py`, expected to fail. The fixed case has
+  sequencer `TestRestartOfAPartnerAndTheAbsentNodeNeedsNoPeers`.
 - **Failed attempts.** None in code.
-- **Cost.** None.
+- **Cost.** In that case a start can take 3 s longer.

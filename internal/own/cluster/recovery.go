@@ -17,6 +17,8 @@ const (
 	// maxReleaseTicks bounds the wait for paired siblings to release each other.
 	// An operator takes a ready node as the signal that the next may be stopped.
 	maxReleaseTicks = 14
+	// maxPartnerTicks bounds the wait for a sibling that recovers from its running partner.
+	maxPartnerTicks = 20
 )
 
 // recovery protects Raft from a disk that was wiped or rolled back. A starting
@@ -34,6 +36,8 @@ type recovery struct {
 	// isOverridden accepts the answers of fewer than both siblings.
 	isOverridden bool
 	startTick    uint64
+	// partnerTicks count while isAwaitingPartner.
+	partnerTicks int
 	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
 	unverifiedHead block.ID
 	// isHistoryUnverified keeps Raft from starting beside a held graph.
@@ -73,6 +77,9 @@ func (r *recovery) override() error {
 }
 
 func (r *recovery) tick() {
+	if r.isAwaitingPartner() {
+		r.partnerTicks++
+	}
 	for _, peer := range r.siblings {
 		r.query(peer)
 	}
@@ -189,19 +196,43 @@ func (r *recovery) findVoucher() *sibling {
 	return nil
 }
 
+// isAwaitingPartner reports that the siblings have paired, that one has kept running, and that the other recovers from
+// it. A start before that ends would count as a joint restart, and so need the peers.
+func (r *recovery) isAwaitingPartner() bool {
+	if r.consensus.isStarted() || r.isOverridden || r.findSilentSibling() != nil || r.partnerTicks >= maxPartnerTicks {
+		return false
+	}
+	first, second := r.siblings[0].answer, r.siblings[1].answer
+	return first.Chain.IsConfirmed != second.Chain.IsConfirmed &&
+		(first.Chain.IsConfirmed && first.IsExcluded || second.Chain.IsConfirmed && second.IsExcluded)
+}
+
+// areAnswersConfirmed reports that no sibling has restarted together with this node. If partner's voucher would have
+// sufficed without the third node's answer, that answer counts only for a restore.
+func (r *recovery) areAnswersConfirmed(partner *sibling) bool {
+	isPartnerSufficient := partner != nil && r.record.Promise == partner.getRaftID() && !r.isHistoryDisputed(partner)
+	for _, peer := range r.siblings {
+		if peer.answer != nil && !peer.answer.Chain.IsConfirmed &&
+			(!isPartnerSufficient || peer == partner || peer.answer.Chain.IsRestored) {
+			return false
+		}
+	}
+	return true
+}
+
 // adoptTerm starts Raft, once the answers suffice, in a term in which this node cannot vote twice.
 func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
-	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified {
+	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified ||
+		r.isAwaitingPartner() {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
 	term := storedTerm
 	holdsMatches := true
-	areSiblingsConfirmed := !isAnswerMissing
+	areSiblingsConfirmed := !isAnswerMissing && r.areAnswersConfirmed(partner)
 	for _, peer := range r.siblings {
-		areSiblingsConfirmed = areSiblingsConfirmed && (peer.answer == nil || peer.answer.Chain.IsConfirmed)
 		if !r.hasValidAnswer(peer) {
 			continue
 		}
@@ -300,6 +331,8 @@ func (r *recovery) describeWait() string {
 	case !r.consensus.isStarted() && r.isSelfOutvoted():
 		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
 			"keep a copy of its own chain, and empty its data directory"
+	case r.isAwaitingPartner():
+		return "a sibling to recover from its partner, for a few seconds at most"
 	case !r.consensus.isStarted() && r.findSilentSibling() == nil:
 		const format = "a sibling's chain to hold own block %s; if this disk is from before a restore that has lost " +
 			"that block, keep a copy of its own chain, and empty its data directory"

@@ -403,3 +403,24 @@ func TestOwnBlockFromOutsideTheLogStopsSigning(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfAPartnerAndTheAbsentNodeNeedsNoPeers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		c := startCluster(t, seed)
+		running, partner, absent := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+		absent.kill()
+		c.waitUntil("the pairing", func() bool { return running.Status().IsPaired && partner.Status().IsPaired })
+		partner.appendRecords(3)
+		c.arePeersReachable = false
+		partner.kill()
+		c.isolate(running) // The two get each other's answers first.
+		c.startAll()
+		c.clock.RunFor(time.Duration(seed/3) * time.Second)
+		c.links.Heal()
+		c.waitUntilReady()
+		absent.appendRecords(1)
+		c.arePeersReachable = true
+		c.checkAcknowledged()
+	}
+}
