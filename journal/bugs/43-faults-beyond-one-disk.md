@@ -3,7 +3,8 @@
 - **Found by** the models that develop the project: 43 in `experiments/fencing-model`, the others by reading. None was run on real
   processes.
 - **Fix.** None is possible under the assumptions of [bug 10](10-dead-partner.md), whose terms are used here.
-- **Test.** The model's variant "a disk fails while a replaced partner runs" loses a commit.
+- **Test.** The model's variant "a disk fails while a replaced partner runs" loses a commit. Each of the three has a simulator
+  scenario in `second_fault_test.go`, which `testdata/known-issues` runs and expects to fail.
 - **Failed attempts.** None in code.
 - **Cost.** None.
 
