@@ -117,9 +117,14 @@ func (r *recovery) compareHistories(peer *sibling) {
 	}
 	isJoining := r.isHistoryUnverified && other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain) &&
 		!r.hasData()
+	// Siblings that have both taken a term of this log's history wait for this log, and cannot outvote it any more.
+	awaitsOwnLog := func(sibling *clusterwire.RecoveryAnswer) bool {
+		return sibling != nil && sibling.Last.Index > 0 && getHistory(sibling.Term) == getHistory(own.Term)
+	}
+	isAwaited := awaitsOwnLog(answer) && awaitsOwnLog(other)
 	if answer.HasOwnHead || !r.isHeadContradicted && areBothEmpty {
 		r.releaseGraph()
-	} else if !r.isHeadContradicted && (isHistoryShared || isJoining) {
+	} else if !r.isHeadContradicted && (isHistoryShared || isJoining || isAwaited) {
 		r.isHistoryUnverified = false
 	}
 	if other == nil || own.Index == 0 {

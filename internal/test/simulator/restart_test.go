@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -41,4 +42,33 @@ func TestRestartReadsDoNotGrowWithHistory(t *testing.T) {
 	}
 	small, large := measureReadBytes(smallCount), measureReadBytes(100*smallCount)
 	expectAtMost(t, "bytes read at 100 times the history", large, small+2*segmentBytes)
+}
+
+func TestOnlyNodeWithTheLogOfAHistoryStartsOnceItsSiblingsHaveItsTerm(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 1})
+	o := s.Organizations[0]
+	absent, holder, rolledBack := o.Nodes[0], o.Nodes[1], o.Nodes[2]
+	snapshot := rolledBack.Disk.TakeSnapshot()
+	o.PowerOff()
+	holder.Start()
+	rolledBack.Start()
+	s.Clock.RunFor(2 * time.Second)
+	for _, node := range o.listRunning() {
+		node.Core().Sequencer.OverrideSiblings() // The empty chain begins another history, on two nodes.
+		node.Core().Replica.OverrideRecovery()
+	}
+	o.appendAndWait(1)
+	rolledBack.RollBack(snapshot)
+	s.Clock.RunFor(3 * time.Second) // The holder steps down, and so sends no entries.
+	term := holder.Core().Sequencer.Status().Term
+	o.Start()
+	hasTerm := func(node *Node) bool { return node.Core().Sequencer.Status().Term >= term }
+	if !s.Clock.RunUntil(5*time.Second, func() bool { return hasTerm(absent) && hasTerm(rolledBack) }) {
+		t.Fatalf("the siblings have not adopted term %d", term)
+	}
+	holder.Kill()
+	holder.Start()
+	s.WaitUntilReady()
+	s.CheckFinalState()
 }
