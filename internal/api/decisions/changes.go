@@ -43,14 +43,17 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 	if visited.proposal == nil {
 		return s.listErasures(visited, c), nil
 	}
-	if !c.to.follows(s.self, visited.record.Sequence) {
-		return nil, nil // the interval began before a restore returned the record
+	if !c.to.follows(s.self, visited.record.Sequence) || s.omitsMemberOf(c.to, visited) {
+		return nil, nil // the interval began before a restore returned the record, or lost a head
 	}
 	from, mayRepeat, previous := c.from, false, new(Decision)
 	if !from.follows(s.self, visited.record.Sequence) {
 		if from, mayRepeat, err = s.findDelivered(visited, c.beforeRestore); err != nil {
 			return nil, err
 		}
+	}
+	if from != nil && s.omitsMemberOf(from, visited) {
+		from, mayRepeat = nil, true
 	}
 	if from != nil {
 		if previous, err = s.decide(visited.proposal, visited.answers, from); err != nil {
@@ -63,7 +66,7 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 	}
 	changes = compareDecisions(previous, current, visited.record, c.to.standing)
 	for i := range changes {
-		changes[i].MayRepeat = mayRepeat
+		changes[i].MayRepeat = mayRepeat || c.mayRepeatLostChange(&changes[i])
 	}
 	return changes, nil
 }

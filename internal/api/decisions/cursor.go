@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -18,7 +19,9 @@ const (
 	format3CursorVersion = 'E'
 	// anonymousCursorVersion lacks the member and the notices.
 	anonymousCursorVersion = 'F'
-	cursorVersion          = 'G'
+	// ownedCursorVersion lacks the lost heads.
+	ownedCursorVersion = 'G'
+	cursorVersion      = 'H'
 )
 
 // progress stands for all changes up to from, and for some of those between from and to. Those have
@@ -43,6 +46,8 @@ type cursor struct {
 	unprovenErasure uint64
 	// notices are those that the stream has passed.
 	notices noticeSet
+	// lostHeads has, for each member, the highest head that the cursor has named and a node has not received.
+	lostHeads []block.ID
 	// earlierLoss is set in a cursor of an earlier format, until it is converted.
 	earlierLoss *lossSummary
 }
@@ -55,8 +60,11 @@ var unknownLoss = lossSummary{lastSequence: block.MaxSequence}
 
 func (p *progress) getEnd() *Position { return cmp.Or(p.to, p.from) }
 
-// hasReturnedRecords reports whether a newer backup has returned records that the stream did not follow at p.from.
-func (p *progress) hasReturnedRecords() bool { return p.from.loss.findFirstOutside(p.to.loss) != 0 }
+// hasReturnedRecords reports whether the stream follows records at p.to that it did not follow at p.from: those that a
+// newer backup has returned, or those of an omitted member.
+func (p *progress) hasReturnedRecords() bool {
+	return p.from.loss.findFirstOutside(p.to.loss) != 0 || slices.ContainsFunc(p.from.forks, isOmission)
+}
 
 func (p *progress) appendEncoding(dst []byte) []byte {
 	dst = p.from.appendEncoding(dst)
@@ -82,7 +90,7 @@ func readProgress(reader *binenc.Reader, readPosition func(*binenc.Reader) *Posi
 
 func (c *cursor) encode(self block.MemberID) string {
 	data := binary.AppendUvarint(append([]byte{cursorVersion}, self[:]...), c.notices.count)
-	data = c.appendEncoding(encodeIntegers(data, c.notices.digest))
+	data = c.appendEncoding(appendIDs(encodeIntegers(data, c.notices.digest), c.lostHeads))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, c.lastErasedRecord), c.unprovenErasure)
 	if earlier := c.beforeRestore; earlier != nil {
 		if data = append(earlier.appendEncoding(data), 0); earlier.hasErasure {
@@ -99,12 +107,16 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	reader := binenc.NewReader(data)
 	owner := self
-	switch reader.ReadUvarint("version", format2CursorVersion, cursorVersion) {
-	case cursorVersion:
+	switch version := reader.ReadUvarint("version", format2CursorVersion, cursorVersion); version {
+	case cursorVersion, ownedCursorVersion:
 		reader.ReadInto("member", owner[:])
 		notices := noticeSet{readSequence(&reader), reader.ReadUint64("digest of the notices")}
+		var lostHeads []block.ID
+		if version == cursorVersion {
+			lostHeads = readIDs(&reader)
+		}
 		decoded = readCursor(&reader)
-		decoded.notices = notices
+		decoded.notices, decoded.lostHeads = notices, lostHeads
 	case anonymousCursorVersion:
 		decoded = readCursor(&reader)
 	case format3CursorVersion:

@@ -56,7 +56,7 @@ type Position struct {
 	// heads has one head for each member. A head without a hash, from a cursor of format 2, is on the main branch.
 	// A nil map stands for all blocks of the node.
 	heads map[block.MemberID]block.ID
-	// forks has further heads of barred members, as far as they matter to a decision.
+	// forks has further heads of barred members, as far as they matter to a decision, and the marks of withoutMember.
 	forks    []block.ID
 	standing standing
 	// loss has the records whose decisions a stream at this position has not followed.
@@ -176,7 +176,7 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 			merged.standing[member] = lastGood
 		}
 	}
-	forks := slices.Clone(other.forks)
+	forks := slices.DeleteFunc(slices.Clone(other.forks), isOmission)
 	for member, head := range other.heads {
 		if current := merged.heads[member]; head.Sequence > current.Sequence {
 			merged.heads[member], head = head, current

@@ -38,9 +38,11 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	if w.cursor, err = decodeCursor(text, s.self); err != nil {
 		return nil, err
 	}
-	if err := s.waitForBlocks(ctx, w.cursor.getEnd()); err != nil {
+	lostHeads, err := s.waitForBlocks(ctx, w.cursor.getEnd())
+	if err != nil {
 		return nil, err
 	}
+	w.cursor.passLostHeads(lostHeads)
 	head, err := s.tracker.catchUp(ctx)
 	if err != nil {
 		return nil, err
@@ -85,21 +87,21 @@ func (s *Service) listMissing(position *Position) (missing []block.ID, err error
 	return missing, nil
 }
 
-// waitForBlocks waits up to maxLag for the heads of position. After that it does without those of
-// barred members, which can be lost with the only disk that held them.
-func (s *Service) waitForBlocks(ctx context.Context, position *Position) error {
+// waitForBlocks waits up to maxLag for the heads of position. After that it returns those of other members that may
+// never arrive: their creator is barred, or the node holds another block of that sequence.
+func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost []block.ID, _ error) {
 	var missing []block.ID
 	for timeout := time.After(maxLag); timeout != nil; {
 		storeChanged := s.tracker.store.Changed()
 		var err error
 		if missing, err = s.listMissing(position); len(missing) == 0 {
-			return err
+			return nil, err
 		}
 		if own := position.heads[s.self]; slices.Contains(missing, own) {
 			if isHeld, err := s.chain.contains(ctx, own); err != nil {
-				return err
+				return nil, err
 			} else if !isHeld {
-				return connect.Errorf(connect.CodeFailedPrecondition,
+				return nil, connect.Errorf(connect.CodeFailedPrecondition,
 					"cursor names own block %d, which a restore has lost or which is another member's; start without a cursor",
 					own.Sequence)
 			}
@@ -109,14 +111,20 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) error {
 		case <-timeout:
 			timeout = nil
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 	barred := readStanding(s.replica)
-	if slices.ContainsFunc(missing, func(head block.ID) bool { return !barred.isBarred(head.Creator) }) {
-		return errNotCaughtUp
+	for _, head := range missing {
+		isReplaced := head.Creator != s.self && head.Sequence <= s.view.Head(head.Creator).Sequence
+		if !isReplaced && !barred.isBarred(head.Creator) {
+			return nil, errNotCaughtUp
+		}
+		if head.Creator != s.self {
+			lost = append(lost, head)
+		}
 	}
-	return nil
+	return lost, nil
 }
 
 // Cursor resumes after the changes that Read has delivered.

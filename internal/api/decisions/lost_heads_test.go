@@ -1,0 +1,78 @@
+package decisions
+
+import (
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+)
+
+// expectRepeated checks that changes are all those of one decision, with MayRepeat, and end in expected.
+func expectRepeated(t *testing.T, changes []Change, proposal *block.Disclosure, expected decision.State) {
+	t.Helper()
+	if len(changes) == 0 || changes[0].Kind != Added || changes[len(changes)-1].Decision.State != expected {
+		t.Fatalf("the changes are %+v, expected them to lead from the addition to %v", changes, expected)
+	}
+	for _, change := range changes {
+		if change.Decision.ID != proposal.Block || !change.MayRepeat {
+			t.Errorf("change %+v is not a repetition of decision %s", change, proposal.Block)
+		}
+	}
+}
+
+func TestCursorOfALostBranchSkipsNoVerdictOfTheOtherBranch(t *testing.T) {
+	for name, bar := range map[string]func(*world){
+		"convicted":  func(w *world) { w.convict(1) },
+		"not barred": func(*world) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 3)
+			before, after := w.startNode(), w.startNode()
+			proposal := w.proposeAs(1, w.newRule(1, 0))
+			_, err := before.decideOn(proposal, block.VerdictApprove)
+			must(t, err)
+			before.propose(w.newRule(1, 2))
+			lost := w.chains[1].Fork(proposal.Block.Sequence)
+			lost.Append()
+			answer(w.chains[1], proposal, block.VerdictCommit)
+			before.receive(w.chains[0], lost)
+			after.receive(w.chains...)
+			// One cursor ends inside its interval.
+			_, innerCursor := before.readChanges("", 2)
+			_, endCursor := before.readChanges("", 100)
+			bar(w)
+
+			changes, cursor := after.readChanges(endCursor, 100)
+			expectRepeated(t, changes, proposal, decision.Committed)
+			if changes, _ = after.readChanges(cursor, 100); len(changes) > 0 {
+				t.Errorf("the next watch has the changes %+v, expected none", changes)
+			}
+			changes, _ = after.readChanges(innerCursor, 100)
+			if len(changes) == 0 || changes[0].Decision.ID == proposal.Block || changes[0].MayRepeat {
+				t.Fatalf("the changes are %+v, expected the other decision first, exactly once", changes)
+			}
+			expectRepeated(t, changes[1:], proposal, decision.Committed)
+		})
+	}
+}
+
+func TestVerdictThatReturnsAfterItsLossIsFlagged(t *testing.T) {
+	w := newWorld(t, 2)
+	before, after := w.startNode(), w.startNode()
+	proposal := w.proposeAs(1, w.newRule(1, 0))
+	_, err := before.decideOn(proposal, block.VerdictApprove)
+	must(t, err)
+	after.receive(w.chains...)
+	w.revoke(answer(w.chains[1], proposal, block.VerdictCommit))
+	before.receive(w.chains...)
+	_, cursor := before.readChanges("", 100)
+
+	changes, cursor := after.readChanges(cursor, 100)
+	expectRepeated(t, changes, proposal, decision.Disputed)
+	after.receive(w.chains...)
+	changes, _ = after.readChanges(cursor, 100)
+	if len(changes) != 1 || changes[0].Decision.State != decision.Committed || !changes[0].MayRepeat {
+		t.Errorf("the changes are %+v, expected the commit with MayRepeat", changes)
+	}
+}
