@@ -167,6 +167,17 @@ groups:
           summary: "{{ $labels.instance }} has stopped signing."
           action: Run lace status for the cause. Check for a second cluster or another holder of the signing key.
 
+      - alert: LacePublicationStalled
+        # The minimum ignores the blocks of the last minute. A barred member publishes nothing.
+        expr: >
+          max by (job) (lace_own_published_sequence) < max by (job) (min_over_time(lace_own_committed_sequence[1m]))
+          unless max by (job) (lace_barred) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No node has published the own blocks after sequence {{ $value | printf "%.0f" }}, although they are committed.
+          action: Run lace status, and read the leader's log. Check the signing key, its hardware module and the disks.
+
       - alert: LaceCorruptionNotRepaired
         expr: lace_damaged_ranges + lace_pending_content_repairs > 0
         for: 10m

@@ -99,6 +99,21 @@ tests:
           - { labels: '{alertname="LaceDiskFull",instance="a"}', value: 1 }
           - { labels: '{alertname="LaceNodeStalled",instance="a"}', value: 1 }
 
+  - name: committed blocks that no node publishes are critical, unless the member is barred
+    interval: 1m
+    input_series:
+      - { series: 'lace_own_committed_sequence{job="lace",instance="a"}', values: 100+100x9 1000x20 }
+      - { series: 'lace_own_published_sequence{job="lace",instance="a"}', values: 90+100x9 990x20 }
+      - { series: 'lace_own_committed_sequence{job="lace",instance="b"}', values: 100+100x9 1000x20 }
+      - { series: 'lace_own_published_sequence{job="lace",instance="b"}', values: 5x30 }
+      - { series: 'lace_barred{job="lace",instance="a"}', values: 0x20 1x9 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="LacePublicationStalled",alertstate="firing"})', eval_time: 9m, exp_samples: [] }
+      - expr: count(ALERTS{alertname="LacePublicationStalled",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'count(ALERTS{alertname="LacePublicationStalled"})', eval_time: 25m, exp_samples: [] }
+
   - name: a failed archive raises a warning
     interval: 1m
     input_series:
