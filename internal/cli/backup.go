@@ -46,10 +46,12 @@ administer and read_content.`,
 		if err != nil {
 			return err
 		}
-		return env.printResult(
-			manifest,
-			func(w io.Writer) { fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest)) },
-		)
+		return env.printResult(manifest, func(w io.Writer) {
+			fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest))
+			if *omitsGraph && manifest.HasGraph {
+				fmt.Fprintln(w, "it includes the graph despite --without-graph, because no peer could return it")
+			}
+		})
 	})
 	return command
 }

@@ -36,8 +36,8 @@ type Source struct {
 // Write streams an archive of the node's data to w. The own chain comes first,
 // so the graph and the roster updates that follow are no older than it.
 func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) error {
-	// Without a peer, the graph has the only signatures of the keys that a rotation has retired.
-	includesGraph = includesGraph || len(s.Core.Replica.ListPeers()) == 0
+	// No peer could return the graph, and neither a retired key nor a barred member signs the own blocks again.
+	includesGraph = includesGraph || len(s.Core.Replica.ListPeers()) == 0 || s.Core.Replica.IsBarred(s.Self.Member)
 	ownChain, err := s.startOwnChainBackup(ctx)
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)

@@ -75,26 +75,20 @@ func TestRestoreKeepsTheBlocksOfAMemberThatWasRevokedAfterItsBackup(t *testing.T
 	submitter.waitForBlock(t, id)
 	revoked.stopAll()
 
-	directory := filepath.Dir(filepath.Dir(submitter.Profile))
-	genesis, amendment := "--genesis="+filepath.Join(
-		directory,
-		devnet.GenesisName,
-	), filepath.Join(
-		directory,
-		"revoke.json",
-	)
-	runLace(t, "--profile", submitter.Profile, "amendment", "propose", "revoke", revoked.Name, "--last-good-block", id,
-		genesis, "-o", amendment)
-	for _, governor := range organizations[:2] {
-		runLace(t, "amendment", "sign", amendment, genesis, "--key", governor.getRootKeyPath())
-	}
-	runLace(t, "--profile", submitter.Profile, "amendment", "submit", amendment)
+	submitRevocation(t, organizations[:2], revoked, id)
 	for _, governor := range organizations[:2] {
 		for nodeIndex := range governor.Nodes {
 			waitUntil(t, func() error { return governor.checkUnlinked(nodeIndex, revoked.ID, id) })
 		}
 	}
 
+	restoreBarredMember(t, revoked, path)
+	revoked.waitForBlock(t, id)
+}
+
+// restoreBarredMember restores the stopped nodes, and returns once they are ready.
+func restoreBarredMember(t *testing.T, revoked *organization, path string) {
+	t.Helper()
 	for _, node := range revoked.Nodes {
 		requireNoError(t, os.RemoveAll(node.DataDirectory))
 		runLace(t, "restore", path, "--config", node.Config)
@@ -104,5 +98,51 @@ func TestRestoreKeepsTheBlocksOfAMemberThatWasRevokedAfterItsBackup(t *testing.T
 		revoked.waitForMonitoring(nodeIndex, "/readyz", http.StatusServiceUnavailable, "convicted of equivocation or revoked")
 	}
 	runLace(t, "--profile", revoked.Profile, "override", "peers", "--node", "0", "--accept-risk")
+	for nodeIndex := range revoked.Nodes {
+		revoked.waitForMonitoring(nodeIndex, "/readyz", http.StatusOK, "ok own_chain")
+	}
+}
+
+// submitRevocation revokes a member at the first of governors, which all sign.
+func submitRevocation(t *testing.T, governors []*organization, revoked *organization, lastGoodID string) {
+	t.Helper()
+	profile := governors[0].Profile
+	directory := filepath.Dir(filepath.Dir(profile))
+	genesis := "--genesis=" + filepath.Join(directory, devnet.GenesisName)
+	amendment := filepath.Join(directory, "revoke.json")
+	runLace(t, "--profile", profile, "amendment", "propose", "revoke", revoked.Name, "--last-good-block", lastGoodID,
+		genesis, "-o", amendment)
+	for _, governor := range governors {
+		runLace(t, "amendment", "sign", amendment, genesis, "--key", governor.getRootKeyPath())
+	}
+	runLace(t, "--profile", profile, "amendment", "submit", amendment)
+}
+
+func TestBackupOfABarredMemberAlwaysHasItsGraph(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	submitter, revoked := organizations[0], organizations[2]
+	// A revocation removes only the derived peers.
+	node := revoked.Nodes[0]
+	settings := fmt.Appendf(testnetwork.Must(os.ReadFile(node.Config)), "\n[[mesh.peers]]\nmember = %q\n", submitter.Name)
+	requireNoError(t, os.WriteFile(node.Config, settings, 0o600))
+	startAll(organizations...)
+	id, path := revoked.appendRecord().String(), filepath.Join(t.TempDir(), "backup.tar")
+	submitter.waitForBlock(t, id)
+	submitRevocation(t, organizations[:2], revoked, id)
+	waitUntil(t, func() error {
+		status, _, err := tryLace(t, "--profile", revoked.Profile, "status")
+		if strings.Count(status, "BARRED") != len(revoked.Nodes) {
+			return fmt.Errorf("the status is %q, with error %w", status, err)
+		}
+		return nil
+	})
+	output := runLace(t, "--profile", revoked.Profile, "backup", path, "--without-graph")
+	if !strings.Contains(output, "includes the graph") {
+		t.Errorf("the output is %q, expected it to say that the graph is included", output)
+	}
+
+	revoked.stopAll()
+	restoreBarredMember(t, revoked, path)
 	revoked.waitForBlock(t, id)
 }
