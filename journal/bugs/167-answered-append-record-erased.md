@@ -6,13 +6,17 @@
 - **Cause.** The check for open proposals covered only records with a tag. Nothing in the chain marks another record as disclosed.
 - **Fix.** `CheckUnanswered` looks up the verdict tags of all members for each untagged record that has terms. A query now decodes
   each page of the index once for all its keys. A call that times out saves its progress for a retry at that node, so no batch is too large.
-  Records without terms, which most erasures have, cost nothing more.
+  Records without terms, which most erasures have, are searched for at most 2 s, and a failure of that search stops no erasure.
 - **Test.** `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
-  `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, and the tester's script on real processes.
+  `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, endtoend `TestAnsweredRecordWithoutTermsIsErasableOnceClosed`, and the tester's script on real processes.
 - **Failed attempts.** The first prototype decoded a page per key and started again at each retry: 23 s for that batch, against a
   limit of 5 s. A replicated mark for disclosed records was rejected: each disclosure and export would become a write, a restore
   would lose marks, and an application that discloses all its records would still need this search.
 - **Cost.** Erasing a record with terms reads its content, and needs a sibling's frontier and a current index. With 300 members
   and 299,000 tagged blocks, 4,096 records take 5 s of CPU time (`BenchmarkErasureCheck`, on an overloaded machine), two thirds of
-  it for the tags. A node that is low on space erases if the search fails or takes 2 s, since its graph can stand still. A record
-  without terms can still be answered and erased.
+  it for the tags. Erasing records without terms takes up to 2 s longer per call.
+- **What remains.** Where the search is limited to 2 s, for records without terms and at a node that is low on space, a batch of over
+  about 2,000 records among 300 members, or a graph that stands still, lets an answered record pass. A complete search would make
+  every erasure wait for the graph and its index, which a full disk stops for good; the duty to erase was put first. Refusing answers to
+  records without terms would break programs that give them. The proposer can still close the decision with the party's copy of the
+  disclosure. `testdata/known-issues/full_node_erases_answered_record.py` shows it.

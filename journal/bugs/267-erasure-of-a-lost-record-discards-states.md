@@ -11,4 +11,6 @@
   sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`, and the tester's script.
 - **Failed attempts.** None.
 - **What remains.** A lost proposal is erased without the check that it is closed, since its verdicts cannot be read without its salt.
+  Such a check would refuse the erasure for good. The proposer needs a party's disclosure to close it, before the erasure as after it:
+  endtoend `TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure`.
 - **Cost.** After such a change, imported decisions arrive with `may_repeat` instead of continuing exactly.

@@ -139,17 +139,28 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 	return connect.NewError(connect.CodeUnavailable, message)
 }
 
-// checkUnanswered gives way to the erasure on a full disk, where the graph and its index can stand still.
+// checkUnanswered lets no erasure depend on a graph and an index that can stand still, as on a full disk, unless its
+// records have terms and the node has space. For the others, it searches for a limited time.
 func (s *recordService) checkUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
-	if !s.Space.IsLow() {
-		return s.decisions.CheckUnanswered(ctx, ids, awaitAnswers)
+	isLow := s.Space.IsLow()
+	if !isLow {
+		if err := s.decisions.CheckUnanswered(ctx, ids, awaitAnswers); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*barrierTimeout)
 	defer cancel()
-	err := s.decisions.CheckUnanswered(ctx, ids, func() error {
+	tryAwaitAnswers := func() error {
 		_ = awaitAnswers() // The answers that the node holds still count.
 		return nil
-	})
+	}
+	var err error
+	if isLow {
+		err = s.decisions.CheckUnanswered(ctx, ids, tryAwaitAnswers)
+	}
+	if err == nil {
+		err = s.decisions.CheckUnansweredWithoutTerms(ctx, ids, tryAwaitAnswers)
+	}
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return err
 	}

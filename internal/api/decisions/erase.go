@@ -12,7 +12,7 @@ import (
 )
 
 // CheckErasable refuses the erasure of own records if one keeps an own proposal that its parties await the
-// closing of, since nobody could close it afterwards. A barred member can close nothing, and may erase all.
+// closing of, since only a disclosure could close it afterwards. A barred member can close nothing, and may erase all.
 // awaitAnswers runs before a proposal counts as unanswered, and returns once the node holds the known answers.
 // If ctx ends with ErrCheckTimeout, a call with the same ids continues it, until EndCheck.
 func (s *Service) CheckErasable(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {

@@ -31,12 +31,13 @@ type interruptedSearches struct {
 	byRequest map[block.Hash]interruptedSearch
 }
 
-// searchStage is one of the two checks of an erasure.
+// searchStage is one of the checks of an erasure.
 type searchStage int
 
 const (
 	taggedStage searchStage = iota
 	untaggedStage
+	emptyTermsStage
 	stageCount
 )
 
@@ -71,7 +72,7 @@ func (s *interruptedSearches) resume(
 	initialCount := len(remaining.listed)
 	err := search(&remaining)
 	if err == nil && 0 < initialCount && initialCount < len(sequences) {
-		s.save(request, stage, block.MaxSequence) // The request's other stage may need further retries.
+		s.save(request, stage, block.MaxSequence) // The request's other stages may need further retries.
 	}
 	isInterrupted := err != nil && errors.Is(context.Cause(ctx), ErrCheckTimeout)
 	if isInterrupted && !remaining.isEmpty() && len(remaining.listed) < initialCount {

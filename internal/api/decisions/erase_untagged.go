@@ -15,13 +15,27 @@ const maxSearchedAnswers = 32 << 10
 // CheckUnanswered is CheckErasable for the records with terms that were made with Append. Nothing marks one as
 // disclosed, so it searches for the answers of all members.
 func (s *Service) CheckUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
+	return s.checkUntagged(ctx, ids, untaggedStage, awaitAnswers)
+}
+
+// CheckUnansweredWithoutTerms is CheckUnanswered for the records whose terms are empty, which can be disclosed too.
+func (s *Service) CheckUnansweredWithoutTerms(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
+	return s.checkUntagged(ctx, ids, emptyTermsStage, awaitAnswers)
+}
+
+func (s *Service) checkUntagged(
+	ctx context.Context,
+	ids []block.ID,
+	stage searchStage,
+	awaitAnswers func() error,
+) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
 	var untagged []uint64
 	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(candidate *record) error {
-		if len(candidate.Tags) == 0 && candidate.TermsBytes > 0 && candidate.State == sequencer.ContentAvailable &&
-			slices.Contains(ids, candidate.ID) {
+		if len(candidate.Tags) == 0 && (candidate.TermsBytes == 0) == (stage == emptyTermsStage) &&
+			candidate.State == sequencer.ContentAvailable && slices.Contains(ids, candidate.ID) {
 			untagged = append(untagged, candidate.ID.Sequence)
 		}
 		return nil
@@ -35,7 +49,7 @@ func (s *Service) CheckUnanswered(ctx context.Context, ids []block.ID, awaitAnsw
 	return s.searches.resume(
 		ctx,
 		ids,
-		untaggedStage,
+		stage,
 		untagged,
 		func(remaining *selection) error { return s.searchAnswers(ctx, remaining) },
 	)

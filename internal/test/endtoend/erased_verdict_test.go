@@ -70,3 +70,32 @@ func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
 	d.expectText(d.run(d.party, "access-log"), "unconfirmed, tag "+tag.String(), "verdict "+rejection)
 	requireLaceFails(t, "is final", "--profile", d.party.Profile, "approve", path)
 }
+
+func TestAnsweredRecordWithoutTermsIsErasableOnceClosed(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	d := decisionTest{t, organizations[0], organizations[1]}
+	id := d.run(d.proposer, "append", writeTemporaryFile(t, "payload", "100"))
+	d.run(d.party, "approve", writeTemporaryFile(t, "disclosure.json", d.run(d.proposer, "disclose", id)))
+	d.run(d.proposer, "verdicts", id, "--wait-for", d.party.Name)
+	requireLaceFails(t, "commit or cancel it", "--profile", d.proposer.Profile, "erase", id)
+	d.run(d.proposer, "cancel", id)
+	d.expectText(d.run(d.proposer, "erase", id), "erased: 1")
+}
+
+func TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure(t *testing.T) {
+	olderPath, newerPath := filepath.Join(t.TempDir(), "older.tar"), filepath.Join(t.TempDir(), "newer.tar")
+	d, id, path, _ := startDecisionTest(t, func(d decisionTest) {
+		d.proposer.appendRecord()
+		d.run(d.proposer, "backup", olderPath)
+	})
+	d.run(d.proposer, "backup", newerPath)
+	d.proposer.restoreAll(olderPath)
+	d.run(d.proposer, "erase", id)
+	d.party.waitForBlock(t, d.proposer.appendRecord().String())
+	d.proposer.restoreAll(newerPath)
+	requireLaceFails(t, "is erased", "--profile", d.proposer.Profile, "content", id)
+	d.party.waitForBlock(t, d.run(d.proposer, "cancel", path))
+	d.expectText(d.run(d.party, "decisions", "show", id), "cancelled")
+}

@@ -202,13 +202,19 @@ func restoreBeforeProposal(t *testing.T) (o *organization, proposalID string) {
 	if _, stderr, err := tryLace(t, "--profile", o.Profile, "decisions", "list"); stderr != "" || err != nil {
 		t.Fatalf("before the restore, the list prints %q with error %v", stderr, err)
 	}
+	o.restoreAll(path)
+	return o, proposal.GetReceipt().GetId()
+}
+
+// restoreAll restores the running nodes from the backup at path, and starts them.
+func (o *organization) restoreAll(path string) {
+	o.t.Helper()
 	o.stopAll()
 	for _, node := range o.Nodes {
-		requireNoError(t, os.RemoveAll(node.DataDirectory))
-		runLace(t, "restore", path, "--config", node.Config)
+		requireNoError(o.t, os.RemoveAll(node.DataDirectory))
+		runLace(o.t, "restore", path, "--config", node.Config)
 	}
 	startAll(o)
-	return o, proposal.GetReceipt().GetId()
 }
 
 func TestListsAndWatchesCountTheRecordsThatARestoreHasLost(t *testing.T) {
