@@ -823,8 +823,8 @@ type EraseResponse struct {
 	// The records whose content this call destroyed. Repeated IDs, blocks without a record, and records that an earlier
 	// call or attempt erased do not count.
 	ErasedCount uint32 `protobuf:"varint,1,opt,name=erased_count,json=erasedCount,proto3" json:"erased_count,omitempty"`
-	// The lost records whose erasure cannot be recorded, as after a bootstrap. No node holds their content. Erase them
-	// again after restoring any backup that may hold them.
+	// The lost records whose erasure is recorded only until the signing key is replaced, as after a bootstrap, or not at
+	// all, for a barred member. No node holds their content. Erase them again after restoring a backup that may hold them.
 	LostIds       []string `protobuf:"bytes,2,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

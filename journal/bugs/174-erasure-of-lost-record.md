@@ -14,14 +14,21 @@ backup has. The scan after a restore tries that tag too. A bundle lists such an 
 
 The search for that record first stopped at block 4,096, which a member that only witnesses reaches in hours. It now continues across steps.
 
-**Rejected.** A tag from the block's hash would also survive a bootstrap, but would tell every member which record was erased. A
-signing key as the secret does not outlive a rotation.
+**Second fix.** After a bootstrap, or from a backup without records, the nodes lack that salt. The erasure then recorded nothing, and an
+acknowledged one was undone by a backup that lacked the salt. Each erasure of a lost record now also has a tag from a secret of the signing
+key, and the scan tries the secrets of all keys that the node has. It waits while the current key is present but cannot sign.
 
-**Tests.** sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`; endtoend `TestErasureNamesTheRecordsThatARestoreHasLost`.
+**Rejected.** A tag from the block's hash would need no secret, but would tell every member which record was erased. A rotation could
+carry the old secret, encrypted under the new key, but every rotation would then show an unreadable tag in audits, and a lost key has none to pass on.
 
-**Cost.** Each erasure of a lost record appends a block, also when it is repeated. Whoever was shown the first record's metadata can
-recognize these erasures.
+**Tests.** sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`, which destroys the key,
+`TestErasureOfALostRecordSurvivesWithoutACommonFirstRecord` and `TestRestoreRepeatsErasuresOnceTheSigningKeyWorks`; endtoend
+`TestErasureNamesTheRecordsThatARestoreHasLost`.
 
-**What remains.** After a bootstrap the organization has no secret in common with its earlier backups, so `lost_ids` still names
-those records. So it does for a barred member, which signs nothing.
-`testdata/known-issues/erasure_after_bootstrap_is_undone.py` shows the first case.
+**Cost.** Each erasure of a lost record appends up to two tags, also when it is repeated. Whoever was shown the first record's metadata can
+recognize these erasures. The scan computes one more HMAC per record and key.
+
+**What remains.** Without the first salt on either side and with the key destroyed, the erasing and the restored nodes have no secret in
+common, so whatever the latter can read, every member can. `lost_ids` therefore still names a record whose erasure rests on the key alone.
+`testdata/known-issues/erasure_after_bootstrap_is_undone_by_new_key.py` shows it. A barred member's erasure reaches no peer, and a restore
+replaces all three disks, so every surviving byte is the same with and without it.

@@ -104,7 +104,7 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	return response, syncError
 }
 
-// listUnrecordedErasures returns those of ids that a restore has lost, unless the chain records their erasure.
+// listUnrecordedErasures returns those of ids that a restore has lost, unless the chain records their erasure for good.
 func (s *recordService) listUnrecordedErasures(ctx context.Context, ids []block.ID) (unrecorded []string, _ error) {
 	lost, err := s.decisions.SelectLost(ctx, ids)
 	if err != nil || len(lost) == 0 {

@@ -22,6 +22,7 @@ type adopter struct {
 	executor   *cluster.Executor
 	chain      *ownchain.Chain
 	store      *blockstore.Store
+	keyring    Keyring
 	operations *operationTable
 	logger     *slog.Logger
 	proposer   *proposer
@@ -121,23 +122,24 @@ type erasureScan struct {
 	tagSequences map[block.Tag]uint64
 	// The scan first collects tags from tagCursor and then tries records from recordCursor.
 	tagCursor, recordCursor, lastSequence uint64
-	// firstSalt is the result of findFirstSalt, if hasFirstSalt is set.
-	firstSalt    *block.Salt
+	// secrets are those of the erasures of lost records. They include that of findFirstSalt once hasFirstSalt is set.
+	secrets      []*block.Salt
 	hasFirstSalt bool
 }
 
 // takeErasure returns the item that repeats the erasure of an available record, or nil if no tag names it.
 func (s *erasureScan) takeErasure(record *ownchain.Item, sequence uint64) *ownchain.Item {
 	erasure := &ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{sequence}}
-	tag := block.ErasureTag(record.Metadata.Salt, sequence)
-	// The other tag proves nothing to a verifier, so it leaves TagSequence 0.
-	if erasure.TagSequence = s.tagSequences[tag]; erasure.TagSequence == 0 && s.firstSalt != nil {
-		tag = computeLostErasureTag(s.firstSalt, sequence)
+	tag, unmatchedCount := block.ErasureTag(record.Metadata.Salt, sequence), len(s.tagSequences)
+	erasure.TagSequence = s.tagSequences[tag]
+	delete(s.tagSequences, tag)
+	// The other tags prove nothing to a verifier, so they leave TagSequence 0.
+	for _, secret := range s.secrets {
+		delete(s.tagSequences, computeLostErasureTag(secret, sequence))
 	}
-	if s.tagSequences[tag] == 0 {
+	if len(s.tagSequences) == unmatchedCount {
 		return nil
 	}
-	delete(s.tagSequences, tag)
 	return erasure
 }
 
@@ -145,17 +147,25 @@ func (s *erasureScan) isComplete() bool {
 	return s.tagCursor > s.lastSequence && (s.recordCursor > s.lastSequence || len(s.tagSequences) == 0)
 }
 
-func (a *adopter) startErasureScan() error {
+func (a *adopter) startErasureScan() {
 	if a.scan != nil {
-		return nil
+		return
 	}
-	a.scan = &erasureScan{
+	scan := &erasureScan{
 		tagSequences: map[block.Tag]uint64{},
 		tagCursor:    a.chain.UnresolvedSequence(),
 		recordCursor: 1,
 		lastSequence: a.chain.Head().Sequence,
 	}
-	return a.continueErasureScan(a.scan)
+	a.scan = scan
+	a.deriveKeySecrets(func(secrets []*block.Salt, err error) error {
+		if err != nil && a.scan == scan {
+			a.logger.Warn("the erasures of adopted blocks cannot be repeated yet", "error", err)
+			a.scan = nil
+		}
+		scan.secrets = secrets
+		return a.continueErasureScan(scan)
+	})
 }
 
 func (a *adopter) continueErasureScan(scan *erasureScan) error {
@@ -189,10 +199,13 @@ func (a *adopter) continueErasureScan(scan *erasureScan) error {
 
 func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, err error) {
 	if !scan.hasFirstSalt {
-		if scan.firstSalt, err = findFirstSalt(a.chain); errors.Is(err, ownchain.ErrSearchIncomplete) {
+		switch firstSalt, err := findFirstSalt(a.chain); {
+		case errors.Is(err, ownchain.ErrSearchIncomplete):
 			return nil, nil
-		} else if err != nil {
+		case err != nil:
 			return nil, err
+		case firstSalt != nil:
+			scan.secrets = append(scan.secrets, firstSalt)
 		}
 		scan.hasFirstSalt = true
 	}

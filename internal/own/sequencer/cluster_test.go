@@ -126,6 +126,9 @@ func (c *cluster) watchKey(key crypto.Signer, credential block.Credential) signe
 }
 
 func (w watchedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if string(message) == "lace/1/lost-erasure-key\x00" { // names no block
+		return w.Signer.Sign(random, message, options)
+	}
 	tail := message[len(message)-40:]
 	sequence, hash := binary.BigEndian.Uint64(tail), block.Hash(tail[8:])
 	if earlier, isSigned := w.cluster.signedHashes[sequence]; isSigned && earlier != hash {

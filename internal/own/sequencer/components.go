@@ -163,6 +163,7 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 		executor:   s.executor,
 		chain:      s.chain,
 		store:      options.Store,
+		keyring:    options.Keyring,
 		operations: s.operations,
 		logger:     options.Logger,
 		proposer:   s.proposer,

@@ -152,7 +152,7 @@ func awaitOwnBlocks(
 // records that in empty blocks of the chain, or only in the log if the member is
 // barred. Once it succeeds, no read or backup returns them, and each running node
 // overwrites them within seconds. An unknown ID fails the whole call; a block
-// without available content does not count in erasedCount, and is skipped unless CheckLostErasures says otherwise.
+// without available content does not count in erasedCount; see CheckLostErasures.
 func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err error)) {
 	onError := func(err error) { done(0, err) }
 	if len(ids) > MaxBatchRecords {
@@ -165,14 +165,24 @@ func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err 
 			request.refuse(fmt.Sprintf("%d erasures are not yet on disk", count))
 			return nil
 		}
-		return awaitOwnBlocks(s.node, s.chain, request, ids, func() error { return s.proposeErasure(request, ids, done) })
+		propose := func() error { return s.proposeErasure(request, ids, nil, done) }
+		return awaitOwnBlocks(s.node, s.chain, request, ids, propose)
 	})
 }
 
-func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(int, error)) error {
-	items, costBytes, err := s.createErasureItems(ids)
+func (s *Sequencer) proposeErasure(
+	request *operation,
+	ids []block.ID,
+	keySecret *block.Salt,
+	done func(int, error),
+) error {
+	items, costBytes, err := s.createErasureItems(ids, keySecret)
+	if errors.Is(err, errKeySecretRequired) {
+		s.withKeySecret(request, func(secret *block.Salt) error { return s.proposeErasure(request, ids, secret, done) })
+		return nil
+	}
 	if err != nil {
-		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, done) })
+		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, keySecret, done) })
 	}
 	roomBytes := s.graph.GetQuotaRoom().ErasureBytes
 	if costBytes > roomBytes {
@@ -203,7 +213,10 @@ func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func
 	return nil
 }
 
-func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costBytes int64, _ error) {
+func (s *Sequencer) createErasureItems(
+	ids []block.ID,
+	keySecret *block.Salt,
+) (items [][]byte, costBytes int64, _ error) {
 	var tags []block.Tag
 	var sequences, lostSequences []uint64
 	for _, id := range ids {
@@ -221,15 +234,21 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costByte
 			lostSequences = append(lostSequences, id.Sequence)
 		}
 	}
-	lostTags, err := s.listLostErasureTags(lostSequences)
-	if err != nil {
-		return nil, 0, err
+	if len(lostSequences) > 0 {
+		secrets, err := s.listLostErasureSecrets(keySecret)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, sequence := range lostSequences {
+			for _, secret := range secrets {
+				// An erasure's block that names no sequence would look adopted.
+				tags, sequences = append(tags, computeLostErasureTag(secret, sequence)), append(sequences, sequence)
+			}
+		}
 	}
-	// An erasure's block that names no sequence would look adopted.
-	tags, sequences = append(tags, lostTags...), append(sequences, lostSequences[:len(lostTags)]...)
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
-		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: sequences[start:end]}
+		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: slices.Compact(sequences[start:end])}
 		if !s.confirmer.isBarred() {
 			item.Kind = ownchain.ItemEmpty
 			item.Header = block.Header{Empty: true, Tags: tags[start:end]}

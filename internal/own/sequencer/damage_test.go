@@ -152,11 +152,17 @@ func checkErasureOfLostRecord(t *testing.T, c *cluster) {
 	if named := records[len(records)-1].ErasedSequences; len(named) != 1 || named[0] != ids[0].Sequence {
 		t.Errorf("the erasure's block names the sequences %v, expected %d", named, ids[0].Sequence)
 	}
+	// The first record's salt alone must suffice, so the signing key of the erasure is destroyed.
+	key := c.consortium.DeriveKey("next")
+	next := c.watchKey(key, c.member.Certify(key, 1))
+	c.installKeys(c.watchKey(c.member.SigningKey, c.member.Credential), next)
+	c.checkError(c.rotateKey(next), nil)
 	c.clock.RunFor(time.Second)
+	c.installKeys(next)
 	restore(newer)
 	records = testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{IncludesContent: true}))
 	records = records[firstID.Sequence-1:]
-	if len(records) != 4 || records[1].State != sequencer.ContentErased || records[1].ErasureSequence != 0 ||
+	if len(records) != 5 || records[1].State != sequencer.ContentErased || records[1].ErasureSequence != 0 ||
 		records[0].State != sequencer.ContentAvailable || records[2].State != sequencer.ContentAvailable {
 		t.Fatalf("the records are %+v, expected only the second to be erased, without a proof", records)
 	}

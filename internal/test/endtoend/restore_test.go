@@ -236,7 +236,7 @@ func TestErasureNamesTheRecordsThatARestoreHasLost(t *testing.T) {
 	t.Parallel()
 	o, lostID := restoreBeforeProposal(t)
 	availableID := o.appendRecord().String()
-	requireLaceFails(t, "is not recorded: "+lostID+"\n", "--profile", o.Profile, "erase", lostID, availableID)
+	requireLaceFails(t, "can undo their erasure: "+lostID+"\n", "--profile", o.Profile, "erase", lostID, availableID)
 	requireLaceFails(t, "is erased", "--profile", o.Profile, "content", availableID)
 	runLace(t, "--profile", o.Profile, "erase", availableID)
 }

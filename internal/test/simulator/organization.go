@@ -173,7 +173,8 @@ type checkedSigner struct {
 
 func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
 	s := c.organization.simulation
-	if !bytes.HasPrefix(message, []byte("lace/1/update")) { // a vote names no block
+	// Neither a vote nor the secret for erasures of lost records names a block.
+	if !bytes.HasPrefix(message, []byte("lace/1/update")) && string(message) != "lace/1/lost-erasure-key\x00" {
 		s.check(c.organization, s.checker.CheckSigning(message))
 	}
 	return c.Signer.Sign(random, message, options)

@@ -1,0 +1,74 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"crypto"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func (c *cluster) restartFromBackup(backup map[string]*bytes.Buffer) {
+	c.clock.RunFor(time.Second) // publishes the last blocks
+	c.restoreAll(backup)
+	c.startAll()
+	c.waitUntilReady()
+}
+
+func (c *cluster) expectContentState(id block.ID, expected sequencer.ContentState) {
+	c.Helper()
+	filter := sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence}
+	if state := testnetwork.Must(c.nodes[0].listRecords(filter))[0].State; state != expected {
+		c.Errorf("record %d has the state %d, expected %d", id.Sequence, state, expected)
+	}
+}
+
+func TestErasureOfALostRecordSurvivesWithoutACommonFirstRecord(t *testing.T) {
+	c := startCluster(t, 1)
+	empty := c.nodes[0].takeBackup()
+	earlyIDs := c.nodes[0].appendRecords(2)
+	withFirstRecord := c.nodes[0].takeBackup()
+	c.restartFromBackup(empty)
+	lateIDs := c.nodes[0].appendRecords(2)
+	c.nodes[0].countErasures(earlyIDs[1])
+	withoutFirstRecord := c.nodes[0].takeBackup()
+
+	// The nodes lacked the first record at the erasure.
+	c.restartFromBackup(withFirstRecord)
+	c.expectContentState(earlyIDs[0], sequencer.ContentAvailable)
+	c.expectContentState(earlyIDs[1], sequencer.ContentErased)
+
+	// They lack it at the restore.
+	c.nodes[0].countErasures(lateIDs[1])
+	c.restartFromBackup(withoutFirstRecord)
+	c.expectContentState(lateIDs[0], sequencer.ContentAvailable)
+	c.expectContentState(lateIDs[1], sequencer.ContentErased)
+}
+
+func TestRestoreRepeatsErasuresOnceTheSigningKeyWorks(t *testing.T) {
+	c := startCluster(t, 1)
+	empty := c.nodes[0].takeBackup()
+	id := c.nodes[0].appendRecords(1)[0]
+	newer := c.nodes[0].takeBackup()
+	c.restartFromBackup(empty)
+	c.nodes[0].countErasures(id)
+	c.clock.RunFor(time.Second)
+	c.restoreAll(newer)
+	c.installKeys(signer.Key{Signer: failingSigner{c.member.SigningKey}, Credential: c.member.Credential})
+	c.startAll()
+	c.clock.RunFor(time.Minute)
+	c.findLeader().checkWaiting("the repetition of the erasures")
+	c.installKeys(c.watchKey(c.member.SigningKey, c.member.Credential))
+	c.waitUntilReady()
+	c.expectContentState(id, sequencer.ContentErased)
+}
+
+// failingSigner is a hardware module that is down.
+type failingSigner struct{ crypto.Signer }
+
+func (failingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) { return nil, io.EOF }
