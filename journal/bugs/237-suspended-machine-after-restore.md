@@ -15,3 +15,6 @@
 - **A gap in the first fix** (275), found by a model that acted as a tester. A suspended node whose log lagged followed the restored siblings
   into the new history, and then showed its old graph. The query now names the graph's last own block, which a sibling with a confirmed
   chain must hold. simulator `TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock` shows it.
+- **What remains.** Two old machines or disks are a quorum with the signing key, and see what two survivors of a crash see. If they
+  waited for the third node, an organization would not survive the loss of one. Their peers could refuse them, which new mesh
+  certificates achieve. `testdata/known-issues/two_old_disks_convict_after_restore.py` shows it.

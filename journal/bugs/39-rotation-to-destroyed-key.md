@@ -17,3 +17,10 @@ blocks before it are published, and the next rotation shares its range.
 
 **Cost.** Appends pause for one publication after a rotation, and for one commit after an election. With
 `max_blocks_per_signature` 1, no range can hold two rotations, so the format allows no rescue.
+
+**What remains.** A key can also be lost, on all three nodes, between the acknowledgement of a full range and its publication.
+`testdata/known-issues/lost_key_leaves_full_range_unsigned.py` shows it. Nothing can repair that afterwards: a range has at most
+`max_blocks_per_signature` blocks and is signed by the key of its last one, so no new key reaches the first of them, and other blocks at
+their sequences would be convicted by the receipts. Only a bound on the unsigned blocks would prevent it. That was not built: every
+255 blocks would wait for a commit, a signature and its storage on two disks, and appends would stop whenever the own blocks wait at the
+gate, as during a catch-up. It would trade a certain loss of availability for a key that is lost within about 100 ms of a large batch.
