@@ -50,6 +50,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Self      block.MemberID
+	// IsRestored is set if all three nodes may have lost the own account's balance.
+	IsRestored bool
 	// View is the store's committed view.
 	View     blockstore.View
 	Holdings Holdings
@@ -79,7 +81,7 @@ type Ledger struct {
 // Open returns a ledger without members.
 func Open(options Options) (*Ledger, error) {
 	l := &Ledger{options: options, members: map[block.MemberID]*memberState{}, refilledAt: options.Loop.Now()}
-	l.own.refilledAt = l.refilledAt
+	l.own.refilledAt, l.own.reportedBytes = l.refilledAt, map[block.MemberID]float64{}
 	l.tips.branchBytes = map[block.Hash]float64{}
 	l.isNew = len(options.View.MainHeads()) == 0
 	return l, l.loadBalances()
@@ -175,6 +177,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 		current.allowance.refill(seconds)
 		if current.id == l.options.Self {
 			l.refillOwnAccount(current, now)
+			l.applyPeerReports(current, seconds)
 			l.tips.usedBytes = max(l.tips.usedBytes-seconds*ownRefillShare*current.allowance.bytesPerSecond, 0)
 			continue
 		}

@@ -46,6 +46,9 @@ type ownState struct {
 	// siblingSharedSequence is the last own block that a sibling has seen at a peer.
 	siblingSharedSequence uint64
 	refilledAt            time.Time
+	// reportedBytes has the peers' reports after a restore, and minUsedBytes their result.
+	reportedBytes map[block.MemberID]float64
+	minUsedBytes  float64
 }
 
 // CheckOwnQuota returns why the organization must not append now, or nil.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -102,12 +101,19 @@ type sentBalances struct {
 	sentAt                        time.Time
 }
 
-// sendBalances tells a sibling of a debited allowance at once, so that it knows before it takes the blocks.
+// sendBalances tells a sibling of a debited allowance at once, so that it knows before it takes the blocks. It tells
+// a peer once per link what that peer has used.
 func (r *Replica) sendBalances(recipient *connection, now time.Time) {
+	sent := &recipient.sentBalances
 	if !recipient.neighbor.IsSibling() {
+		if sent.sentAt.IsZero() {
+			sent.sentAt = now
+			if usedBytes := r.quotas.GetReportableBytes(recipient.link.Peer().Member); usedBytes > 0 {
+				recipient.Send(&wire.Balances{OwnUsedBytes: usedBytes})
+			}
+		}
 		return
 	}
-	sent := &recipient.sentBalances
 	current := sentBalances{r.quotas.GetAllowanceVersion(), r.quotas.GetChargedOwnSequence(), now}
 	elapsed := now.Sub(sent.sentAt).Abs()
 	isOwnChanged := current.ownSequence > sent.ownSequence || r.quotas.IsNearOwnLimit()
@@ -119,13 +125,13 @@ func (r *Replica) sendBalances(recipient *connection, now time.Time) {
 	}
 }
 
-func (r *Replica) handleBalances(sender *connection, balances *wire.Balances) error {
+func (r *Replica) handleBalances(sender *connection, balances *wire.Balances) {
 	if !sender.neighbor.IsSibling() {
-		return errors.New("quota balances from another organization")
+		r.quotas.RecordPeerReport(sender.link.Peer().Member, balances.OwnUsedBytes, r.countPeersExcept())
+		return
 	}
 	sender.sentBalances.ownSequence = max(sender.sentBalances.ownSequence, balances.OwnSequence)
 	r.quotas.MergeBalances(balances)
-	return nil
 }
 
 func (r *Replica) openQuotas() (err error) {
@@ -134,7 +140,7 @@ func (r *Replica) openQuotas() (err error) {
 	}
 	r.quotas, err = quota.Open(quota.Options{
 		Loop: r.options.Loop, FS: r.options.FS, Directory: r.options.Directory, Self: r.options.Self.Member,
-		View: r.view, Holdings: r.holdings, Logger: r.options.Logger, OnFailure: r.fail,
+		View: r.view, Holdings: r.holdings, Logger: r.options.Logger, OnFailure: r.fail, IsRestored: r.options.IsRestored,
 		SetLimit: func(member block.MemberID, limit uint64) {
 			creator, _ := r.table.FindCreator(member)
 			r.table.SetLimit(creator, limit, r.options.Loop.Now())

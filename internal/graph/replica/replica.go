@@ -45,6 +45,8 @@ type Options struct {
 	// Roster is the genesis roster.
 	Roster *roster.Roster
 	Self   network.Peer
+	// IsRestored is set if the data directory has the mark of a restore.
+	IsRestored bool
 	// Verifier replaces the roster's verifier if it is not nil.
 	Verifier block.Verifier
 	Random   *rand.Rand

@@ -221,7 +221,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.FrontierAnswer:
 		r.frontiers.handleAnswer(sender, message)
 	case *wire.Balances:
-		return r.handleBalances(sender, message)
+		r.handleBalances(sender, message)
 	case *wire.Heads:
 		r.forks.compareHeads(sender, message.IDs)
 	case *wire.Conflict:

@@ -67,7 +67,7 @@ type State struct {
 	BarredDigest block.Hash
 }
 
-// Balances carries quota balances to a sibling. It is never sent to another organization.
+// Balances carries quota balances to a sibling. To a peer it has only OwnUsedBytes, of that peer's account.
 type Balances struct {
 	// OwnUsedBytes is the use of the organization's own account, which has paid for its blocks up to OwnSequence.
 	OwnSequence, OwnUsedBytes uint64

@@ -141,6 +141,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,
+		IsRestored: datadir.Marks{FS: options.FS, Path: options.Directory}.IsRestored(),
 	})
 	if err != nil {
 		return nil, err

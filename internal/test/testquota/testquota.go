@@ -86,6 +86,12 @@ func (n *Node) ReopenLedger() {
 	n.ConvictMembers()
 }
 
+// ReopenRestored is ReopenLedger in a directory with the mark of a restore.
+func (n *Node) ReopenRestored() {
+	n.options.IsRestored = true
+	n.ReopenLedger()
+}
+
 // ConvictMembers adds convictions.
 func (n *Node) ConvictMembers(indexes ...int) {
 	for _, index := range indexes {
