@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -114,6 +115,7 @@ func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) 
 		for i := range blocks {
 			report.countBlock(verified, &blocks[i], notes)
 		}
+		notes.checkLostOutside(verified, interval, number == 1, number == manifest.BundleCount)
 		last = new(interval.Blocks[len(interval.Blocks)-1].ID)
 	}
 	report.checkBoundaries(notes.noteSet)
@@ -179,6 +181,22 @@ func (r *AuditReport) countBlock(verified *evidence, entry *IntervalBlock, notes
 	r.Counts[entry.Status]++
 	if entry.Verdict != 0 {
 		r.Verdicts[entry.Verdict]++
+	}
+}
+
+// checkLostOutside notes the lost blocks that the first bundle names before its interval, and the last after it.
+func (s noteSet) checkLostOutside(verified *evidence, interval *IntervalReport, isFirst, isLast bool) {
+	first, last := interval.Blocks[0].ID, interval.Blocks[len(interval.Blocks)-1].ID
+	var outside []block.ID
+	for id, attested := range verified.blocks {
+		isOutside := isFirst && id.Sequence < first.Sequence || isLast && id.Sequence > last.Sequence
+		if attested.isLost && id.Creator == first.Creator && isOutside {
+			outside = append(outside, id)
+		}
+	}
+	slices.SortFunc(outside, block.ID.Compare)
+	for _, id := range outside {
+		s.addIf(true, NoteLostOutside, id)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	NoteErasedUnproved   NoteCode = "erased_unproved"
 	NoteLate             NoteCode = "late"
 	NoteLost             NoteCode = "lost"
+	NoteLostOutside      NoteCode = "lost_outside"
 	NoteMetadataUnopened NoteCode = "metadata_unopened"
 	NoteMissingVerdict   NoteCode = "missing_verdict"
 	NoteNoClosing        NoteCode = "no_closing"
@@ -56,6 +57,7 @@ var noteDescriptions = map[NoteCode]string{
 	NoteErasedUnproved:   "that a record is erased is the exporter's statement",
 	NoteLate:             "LATE: recorded after the deadline",
 	NoteLost:             "that a record is lost is the exporter's statement",
+	NoteLostOutside:      "lost records beyond an adjacent record: with a wrong clock, some may be of the period",
 	NoteMetadataUnopened: "metadata not opened, so the time is unchecked",
 	NoteMissingVerdict:   "a party's verdict is missing: none was given, or it was left out",
 	NoteNoClosing:        "no commit, cancellation or supersession: none was signed, or it was left out",

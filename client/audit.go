@@ -74,9 +74,9 @@ func (c *Client) ExportAuditWithOptions(
 	}
 	for _, section := range sections {
 		request := &lacev1.ExportRequest{Parts: &lacev1.Parts{Metadata: true}, AllowUnreplicated: options.AllowUnreplicated}
+		request.PeriodFrom, request.PeriodBefore = timestamppb.New(manifest.From), timestamppb.New(manifest.Before)
 		if section.isInPeriod {
 			request.Parts = options.Parts
-			request.PeriodFrom, request.PeriodBefore = timestamppb.New(manifest.From), timestamppb.New(manifest.Before)
 		}
 		err := c.exportIntervals(ctx, section.first, section.last, request, func(file []byte) error {
 			manifest.BundleCount++

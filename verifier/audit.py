@@ -80,6 +80,10 @@ def verify_audit(genesis_file: bytes, directory: Path, supplied: Sequence[bytes]
             if "verdict" in block:
                 verdicts[block["verdict"]] += 1
         previous_id = parse_block_id(last["id"])
+        for lost_id in sorted(lost_id for lost_id in attested.lost_ids if lost_id.creator == creator):
+            is_before = number == 1 and lost_id.sequence < first_sequence
+            is_beyond = number == bundle_count and lost_id.sequence > previous_id.sequence
+            notes.add_codes(lost_id, lost_outside=is_before or is_beyond)
     for record in filter(None, (report.get("preceding_record"), report["following_record"])):
         time = parse_time(record["metadata"]["recorded_at"])
         is_distant = max(start - time, time - end) > end - start

@@ -1933,6 +1933,7 @@ type ExportRequest struct {
 	AllowUnreplicated bool `protobuf:"varint,7,opt,name=allow_unreplicated,json=allowUnreplicated,proto3" json:"allow_unreplicated,omitempty"`
 	// For an interval that is a part of a period's export. With the terms, it also opens those of the proposals that its
 	// verdicts answer, if the own record that keeps them has a time in this period. Unset opens nothing outside the interval.
+	// Without the terms, the bundle names the nearest lost block on each side of the interval.
 	PeriodFrom    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=period_from,json=periodFrom,proto3" json:"period_from,omitempty"`
 	PeriodBefore  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=period_before,json=periodBefore,proto3" json:"period_before,omitempty"`
 	unknownFields protoimpl.UnknownFields

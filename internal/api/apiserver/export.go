@@ -35,7 +35,7 @@ type exporter struct {
 	parts  []block.Part
 	output chunkWriter
 	file   *bundle.Writer
-	// subjects has the ranges of the proposals that the verdicts of an interval answer.
+	// subjects has the ranges of the proposals that the verdicts of an interval answer, and of lost blocks around it.
 	subjects           *rangeSet
 	allowsUnreplicated bool
 	// period selects the records outside an interval whose terms may be opened. It is nil if there are none.
@@ -186,6 +186,10 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 	erased := sequencer.RecordFilter{FirstSequence: first, LastSequence: last}
 	// isDisclosed keeps a record that is erased between the two passes from appearing as both.
 	isDisclosed := make([]bool, last-first+1)
+	lost, err := e.addLostAround(ctx, first, last)
+	if err != nil {
+		return nil, err
+	}
 	if len(e.parts) > 0 {
 		// The second pass then covers only the span in which the first found erased or lost records.
 		erased = sequencer.RecordFilter{}
@@ -208,13 +212,16 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 			}
 			return e.writeSubjects(ctx, records, first)
 		})
-		if err != nil || erased.FirstSequence == 0 {
+		if err != nil {
 			return nil, err
+		}
+		if erased.FirstSequence == 0 {
+			return nil, e.writeLosses(lost)
 		}
 	}
 	erasureSequences := map[uint64]struct{}{}
-	var lost, unproved []block.ID
-	err := e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
+	var unproved []block.ID
+	err = e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
 		for i := range records {
 			record := &records[i]
 			if isDisclosed[record.ID.Sequence-first] {
@@ -238,13 +245,45 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 		}
 		return nil
 	})
-	for i := 0; i < len(lost) && err == nil; i++ {
-		err = e.file.WriteLoss(lost[i])
+	if err == nil {
+		err = e.writeLosses(lost)
 	}
 	for i := 0; i < len(unproved) && err == nil; i++ {
 		err = e.file.WriteUnprovedErasure(unproved[i])
 	}
 	return slices.Sorted(maps.Keys(erasureSequences)), err
+}
+
+// addLostAround attests and returns the nearest lost blocks outside an interval of a period. They have no time, and a
+// wrong clock can have put records of the period there.
+func (e *exporter) addLostAround(ctx context.Context, first, last uint64) ([]block.ID, error) {
+	// With the terms, an import can disclose such a block. A period's first and last bundles open only metadata.
+	if e.period == nil || slices.Contains(e.parts, block.PartTerms) {
+		return nil, nil
+	}
+	lost, err := await(ctx, func(done func([]block.ID, error)) { e.Sequencer.ListLostAround(first, last, done) })
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range lost {
+		stored, err := e.waitForBlock(ctx, id, time.Now().Add(publicationWait))
+		if err == nil {
+			_, err = e.subjects.add(stored)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return lost, nil
+}
+
+func (e *exporter) writeLosses(ids []block.ID) error {
+	for _, id := range ids {
+		if err := e.file.WriteLoss(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitRecords passes each page of records to visit, and holds its size in the response budget meanwhile.

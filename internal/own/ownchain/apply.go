@@ -128,8 +128,10 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		if err := c.indexRecord(item, &slot); err != nil {
 			return block.ID{}, err
 		}
+		c.losses.lastRecord = header.Sequence
 	case !header.Empty:
 		slot.state = ContentLost
+		c.losses.add(header.Sequence)
 	default:
 		slot.state = ContentEmpty
 		if item.Kind == ItemAdopted && len(header.Tags) > 0 && c.unresolvedSequence == 0 {

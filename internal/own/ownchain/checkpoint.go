@@ -18,7 +18,7 @@ import (
 const (
 	checkpointFileName = "checkpoint"
 	// checkpointSeedName seeds the checksum, and so tells the format.
-	checkpointSeedName = checkpointFileName + "/4"
+	checkpointSeedName = checkpointFileName + "/5"
 
 	// A checkpoint is due after this many changed slots or bytes of log. They
 	// bound the memory of the indexes and the replay at start-up.
@@ -32,8 +32,8 @@ type SigningKey struct {
 	Key           block.PublicKey
 }
 
-// errEarlierCheckpoint makes Open rebuild the indexes. Their unused slots were zeros in format 1, and formats 2 and 3
-// have no erasureCensus.
+// errEarlierCheckpoint makes Open rebuild the indexes. Their unused slots were zeros in format 1, formats 2 and 3
+// have no erasureCensus, and format 4 has no losses.
 var errEarlierCheckpoint = fmt.Errorf("%w: the checkpoint has an earlier format", slotfile.ErrCorrupt)
 
 // state is what a checkpoint file holds, followed by its checksum.
@@ -48,6 +48,7 @@ type state struct {
 	signingKeys        []SigningKey
 	// missingContent has the available records whose content is not known to be intact in this node's log.
 	missingContent sequenceSet
+	losses         losses
 	// summary covers the blocks after the last complete summary. The index has only complete ones, so none of its
 	// slots has an older valid value to revert to.
 	summary summary
@@ -76,7 +77,7 @@ func (s *state) encode(options *Options) []byte {
 	for _, key := range s.signingKeys {
 		data = append(binary.BigEndian.AppendUint64(data, key.FirstSequence), key.Key[:]...)
 	}
-	data = s.missingContent.appendEncoding(data)
+	data = s.losses.appendEncoding(s.missingContent.appendEncoding(data))
 	data = append(data, s.summary.encode()...)
 	data = binenc.AppendPrefixed(data, s.keyPageCounts)
 	data = binenc.AppendPrefixed(data, s.erasedPageCounts)
@@ -100,7 +101,8 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	fields := data[:len(data)-checksumBytes]
 	switch binary.BigEndian.Uint64(data[len(fields):]) {
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), fields)):
-	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
+	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName+"/4"), fields)),
+		uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
 		return state{}, errEarlierCheckpoint
 	default:
 		return state{}, errCorrupt
@@ -118,6 +120,7 @@ func readCheckpoint(options *Options) (stored state, err error) {
 		reader.ReadInto("signing key", stored.signingKeys[i].Key[:])
 	}
 	stored.missingContent = readSequenceSet(&reader)
+	stored.losses = readLosses(&reader)
 	summarySlot := reader.ReadBytes("summary", summarySlotBytes)
 	stored.keyPageCounts = reader.ReadPrefixed("key page counts", math.MaxInt32)
 	stored.erasedPageCounts = reader.ReadPrefixed("erased page counts", math.MaxInt32)

@@ -38,6 +38,11 @@ func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error
 	readLinearizably(s, filter.LastSequence, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
 }
 
+// ListLostAround is ownchain.Chain.ListLostAround, with the guarantee of ReadContent.
+func (s *Sequencer) ListLostAround(first, last uint64, done func([]block.ID, error)) {
+	readLinearizably(s, 0, done, func() ([]block.ID, error) { return s.chain.ListLostAround(first, last) })
+}
+
 // ReadHead returns the last own block, with the guarantee of ReadContent. Its sequence is 0 if the chain is empty.
 func (s *Sequencer) ReadHead(done func(block.ID, error)) {
 	readLinearizably(s, 0, done, func() (block.ID, error) { return s.chain.Head(), nil })

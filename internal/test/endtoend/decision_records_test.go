@@ -1,8 +1,10 @@
 package endtoend
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,5 +113,39 @@ func TestPeriodOfUnreplicatedBlocksIsExportedOnRequest(t *testing.T) {
 	report := runLaceJSON[bundle.AuditReport](t, "verify", directory, "--genesis", genesis)
 	if report.Counts[bundle.StatusWithheld] != 1 {
 		t.Errorf("report is %+v, expected the proposal", report)
+	}
+}
+
+func TestPeriodNamesTheLostRecordsBeyondItsAdjacentRecords(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "backup.tar")
+	var times []string
+	endPeriod := func(d decisionTest) {
+		times = append(times, time.Now().Format(time.RFC3339Nano))
+		d.party.waitForBlock(t, d.proposer.appendRecord().String())
+	}
+	// A clock that was ahead would give the record before the backup the same time, and put the proposal into the period.
+	d, lostID, path, _ := startDecisionTest(t, func(d decisionTest) {
+		endPeriod(d)
+		endPeriod(d)
+		d.run(d.proposer, "backup", backupPath)
+	})
+	d.proposer.restoreAll(backupPath)
+	endPeriod(d)
+	endPeriod(d)
+	// The later period discloses the lost block, as the subject of this commit.
+	d.run(d.proposer, "decisions", "import", path)
+	d.run(d.proposer, "commit", lostID)
+	endPeriod(d)
+
+	genesis := filepath.Join(filepath.Dir(filepath.Dir(d.proposer.Profile)), devnet.GenesisName)
+	for _, period := range [][]string{times[:2], times[3:]} {
+		directory := filepath.Join(t.TempDir(), "audit")
+		d.run(d.proposer, "export", "--from", period[0], "--before", period[1], "--parts=terms", "-o", directory)
+		report := runLaceJSON[bundle.AuditReport](t, "verify", directory, "--genesis", genesis)
+		index := slices.IndexFunc(report.Notes, func(note bundle.Note) bool { return note.Code == "lost_outside" })
+		if index < 0 || fmt.Sprint(report.Notes[index].Blocks) != "["+lostID+"]" {
+			t.Errorf("the period %v has the notes %+v, expected lost_outside for %s", period, report.Notes, lostID)
+		}
+		d.expectSameReportFromPython(genesis, directory, report)
 	}
 }

@@ -189,6 +189,10 @@ func (d decisionTest) checkPeriod() {
 			unreadableIDs,
 		)
 	}
+	d.expectSameReportFromPython(genesis, directory, report)
+}
+
+func (d decisionTest) expectSameReportFromPython(genesis, directory string, report bundle.AuditReport) {
 	var second bundle.AuditReport
 	python := testtool.FindProgram(d.T, "python3.11", "python3.12", "python3.13", "python3.14")
 	output := runProgram(d.T, nil, python, "-B", "verifier", "--genesis", genesis, directory)
