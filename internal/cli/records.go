@@ -172,8 +172,12 @@ func newEraseCommand(env *environment) *cobra.Command {
 			})
 			if err == nil && len(lostIDs) > 0 {
 				return withHint(
-					fmt.Errorf("a restore has lost these records, and a backup can undo their erasure: %s", strings.Join(lostIDs, " ")),
-					"no node holds their content; delete the backups that may, or erase them again after restoring one")
+					fmt.Errorf(
+						"a restore has lost these records, and a backup can undo their erasure: %s",
+						strings.Join(lostIDs, " "),
+					),
+					"no node holds their content; delete the backups that may, or erase them again after restoring one",
+				)
 			}
 			return err
 		}),

@@ -17,7 +17,9 @@ with Network(2) as network:
             require_success(run_offline(network, command, "--config", node.config))
     credential_path = add_signing_key(network, nodes)
     network.start_nodes(nodes)
-    require("can undo their erasure" in run_client(network, 0, "erase", block_id)[1], "the erasure names no lost record")
+    require(
+        "can undo their erasure" in run_client(network, 0, "erase", block_id)[1], "the erasure names no lost record"
+    )
     require_success(run_client(network, 0, "signing-key", "activate", credential_path))
     wait_for_block(peers, append_record(nodes[0]))
     if not IS_CONTROL:
