@@ -276,8 +276,10 @@ func (s *limitedStream) Send(message any) (err error) {
 		}
 		defer granted.Release()
 	}
-	if err := call.yieldBeforeResponse(s.ctx, responseBytes); err != nil {
-		return err
+	if call.class == ReadStream || responseBytes > SmallCallBytes {
+		if err := call.yield(s.ctx); err != nil {
+			return err
+		}
 	}
 	return call.UseConnection(send)
 }

@@ -135,6 +135,7 @@ func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class C
 		return
 	}
 	defer c.endCall(call)
+	call.yieldToInput(request)
 	handler.ServeHTTP(&call.writer, request)
 }
 

@@ -1,60 +1,97 @@
 package admission
 
 import (
+	"bytes"
 	"context"
-	"runtime"
+	"io"
+	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 const (
-	// maxUnqueuedCalls is how many calls a connection can have in progress before its reads yield to its input.
+	// maxUnqueuedCalls is how many calls a connection can have in progress before its reads wait for its input.
 	maxUnqueuedCalls = 64
-	// maxInputYields limits the yields before one step, so that endless input cannot starve the reads.
-	maxInputYields = 128
+	// maxInputWait limits the wait of the first queued read, so that endless input cannot starve the reads.
+	maxInputWait = 10 * time.Millisecond
 )
 
-// InputQueue gives the reads of one HTTP/2 connection a lower priority than the decoding of its input. The server
-// decodes requests in order, so an append waits for the reads that are still in the socket, but not for queued ones.
+// InputQueue starts the reads of one HTTP/2 connection only once its input is decoded. The server decodes requests in
+// order, so an append waits for the reads that are still in the socket, but not for queued ones. A read joins the queue
+// before any other work, so that it costs that append little.
 type InputQueue struct {
-	// head is held by the first queued step.
-	head       chan struct{}
-	callCount  atomic.Int32
-	isDecoding atomic.Bool
+	hasUnreadInput func() bool
+	// head is held by the first queued read, which drained wakes.
+	head, drained chan struct{}
+	callCount     atomic.Int32
+	isDecoding    atomic.Bool
 }
 
 type inputQueueKey struct{}
 
-// NewInputQueue returns the queue for a new connection.
-func NewInputQueue() *InputQueue { return &InputQueue{head: make(chan struct{}, 1)} }
+// NewInputQueue returns the queue for a new connection. hasUnreadInput reports whether its socket holds data.
+func NewInputQueue(hasUnreadInput func() bool) *InputQueue {
+	return &InputQueue{hasUnreadInput: hasUnreadInput, head: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+}
 
 // WithInputQueue returns the context of the connection that queue belongs to.
 func WithInputQueue(ctx context.Context, queue *InputQueue) context.Context {
 	return context.WithValue(ctx, inputQueueKey{}, queue)
 }
 
-// SetDecoding records whether the server processes input of the connection, or waits for more.
-func (q *InputQueue) SetDecoding(isDecoding bool) { q.isDecoding.Store(isDecoding) }
+// SetDecoding records whether the server processes input of the connection, or asks for more.
+func (q *InputQueue) SetDecoding(isDecoding bool) {
+	q.isDecoding.Store(isDecoding)
+	if len(q.head) > 0 && len(q.drained) == 0 && q.isDrained() {
+		select {
+		case q.drained <- struct{}{}:
+		default:
+		}
+	}
+}
 
-// countCall and isOverLimit accept a nil queue, for a call without a connection.
+func (q *InputQueue) isDrained() bool { return !q.isDecoding.Load() && !q.hasUnreadInput() }
+
+// countCall accepts a nil queue, for a call without a connection.
 func (q *InputQueue) countCall(change int) {
 	if q != nil {
 		q.callCount.Add(int32(change))
 	}
 }
 
-func (q *InputQueue) isOverLimit() bool { return q != nil && q.callCount.Load() > maxUnqueuedCalls }
-
-// acquireHead returns in order of arrival, once the input is decoded. Unless it fails, releaseHead must follow.
-func (q *InputQueue) acquireHead(ctx context.Context) error {
-	select {
-	case q.head <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+// waitUntilDrained requires q.head.
+func (q *InputQueue) waitUntilDrained() {
+	if q.isDrained() {
+		return
 	}
-	for count := 0; count < maxInputYields && q.isDecoding.Load(); count++ {
-		runtime.Gosched()
+	timeout := time.NewTimer(maxInputWait)
+	defer timeout.Stop()
+	for isDrained := false; !isDrained; isDrained = q.isDrained() {
+		select {
+		case <-q.drained:
+		case <-timeout.C:
+			return
+		}
 	}
-	return nil
 }
 
-func (q *InputQueue) releaseHead() { <-q.head }
+// yieldToInput precedes the handler of a call. It returns early if the call ends, which the handler then reports.
+func (c *Call) yieldToInput(request *http.Request) {
+	input, ctx := c.input, request.Context()
+	if c.class != Unary && c.class != Traversal || input == nil || input.callCount.Load() <= maxUnqueuedCalls {
+		return
+	}
+	// Unread data would fill the receive window that appends share, so only a small request can wait, and is read first.
+	body, err := io.ReadAll(io.LimitReader(c.body.source, unaryQuotaBytes))
+	c.body.source = io.MultiReader(bytes.NewReader(body), c.body.source)
+	if err != nil || len(body) == unaryQuotaBytes {
+		return
+	}
+	select {
+	case input.head <- struct{}{}:
+		input.waitUntilDrained()
+		_ = c.controller.reads.wait(ctx, nil) // Otherwise the whole queue would start at the first gap in the input.
+		<-input.head
+	case <-ctx.Done():
+	}
+}

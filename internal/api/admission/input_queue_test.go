@@ -1,51 +1,69 @@
 package admission
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/salvora/blocklace/api/lacev1"
+	"testing/synctest"
+	"time"
 )
 
-type discardingStream struct{ receivedStream }
-
-func (discardingStream) Send(any) error { return nil }
-
-// Each runtime.Gosched stands for the decoding of one frame that precedes an append.
 func TestReadsOfAConnectionYieldToItsInputWithoutStarving(t *testing.T) {
-	const readCount, frameCount = 1000, 1000
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	controller, queue := NewController(0), NewInputQueue()
-	queue.SetDecoding(true)
-	var admitted, reads sync.WaitGroup
-	var answeredCount atomic.Int32
-	arrival := make(chan struct{})
-	answerRead := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		admitted.Done()
-		<-arrival
-		if LimitStream(request.Context(), discardingStream{}, false).Send(&lacev1.GetBlockResponse{}) == nil {
-			answeredCount.Add(1)
+	for name, isInSocket := range map[string]bool{"input in the socket": true, "input in the decoder": false} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { testInputQueue(t, isInSocket) }) })
+	}
+}
+
+func testInputQueue(t *testing.T, isInSocket bool) {
+	const readCount, timeoutCount = 1000, 10
+	var hasUnreadInput atomic.Bool
+	hasUnreadInput.Store(isInSocket)
+	controller, queue := NewController(0), NewInputQueue(hasUnreadInput.Load)
+	queue.SetDecoding(!isInSocket)
+	var calls sync.WaitGroup
+	var startedCount atomic.Int32
+	end := make(chan struct{})
+	defer calls.Wait()
+	defer close(end)
+	startCall := func(class Class, text string) {
+		body := strings.NewReader(text)
+		request := httptest.NewRequestWithContext(WithInputQueue(t.Context(), queue), http.MethodPost, "/", body)
+		handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if received, err := io.ReadAll(request.Body); string(received) != text || err != nil {
+				t.Errorf("the handler reads %d bytes and %v, expected its request of %d", len(received), err, len(text))
+			}
+			startedCount.Add(1)
+			<-end
+		})
+		calls.Go(func() { controller.Serve(httptest.NewRecorder(), request, class, handler) })
+		synctest.Wait()
+		if body.Len() > 0 {
+			t.Fatalf("a call waits with %d unread bytes in the connection's window", body.Len())
 		}
-	})
-	admitted.Add(readCount)
+	}
+	checkStarted := func(description string, minCount, maxCount int32) {
+		t.Helper()
+		synctest.Wait()
+		if count := startedCount.Load(); count < minCount || count > maxCount {
+			t.Errorf("%s, %d calls have started, expected %d to %d", description, count, minCount, maxCount)
+		}
+	}
 	for range readCount {
-		request := httptest.NewRequestWithContext(WithInputQueue(t.Context(), queue), http.MethodPost, "/", nil)
-		reads.Go(func() { controller.Serve(httptest.NewRecorder(), request, Unary, answerRead) })
+		startCall(Unary, "read")
 	}
-	admitted.Wait()
-	close(arrival)
-	for range frameCount {
-		runtime.Gosched()
-	}
-	if count := answeredCount.Load(); count > frameCount/8 {
-		t.Errorf("%d reads were answered during %d frames, expected at most one per 8", count, frameCount)
-	}
-	reads.Wait()
-	if count := answeredCount.Load(); count != readCount {
-		t.Errorf("%d reads were answered beside endless input, expected %d", count, readCount)
-	}
+	startCall(Urgent, "append")
+	startCall(Unary, strings.Repeat("large read", unaryQuotaBytes))
+	const unqueuedCount = maxUnqueuedCalls + 2
+	checkStarted("before any timeout", unqueuedCount, unqueuedCount)
+	time.Sleep(timeoutCount * maxInputWait)
+	checkStarted("beside endless input", unqueuedCount+1, unqueuedCount+timeoutCount)
+
+	hasUnreadInput.Store(false)
+	queue.SetDecoding(false)
+	time.Sleep(readCount * maxInputWait / 10)
+	checkStarted("after the input", readCount+2, readCount+2)
 }

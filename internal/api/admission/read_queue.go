@@ -35,15 +35,9 @@ func newReadQueue() *readQueue {
 	}
 }
 
-func (q *readQueue) wait(ctx context.Context, input *InputQueue, isOverloaded func() bool) error {
+func (q *readQueue) wait(ctx context.Context, isOverloaded func() bool) error {
 	q.queuedCount.Add(1)
 	defer q.queuedCount.Add(-1)
-	if input.isOverLimit() {
-		if err := input.acquireHead(ctx); err != nil {
-			return err
-		}
-		defer input.releaseHead()
-	}
 	select {
 	case q.head <- struct{}{}:
 	case <-ctx.Done():
@@ -74,18 +68,7 @@ func (c *Call) yield(ctx context.Context) error {
 		return nil
 	}
 	if c.class == ReadStream {
-		return c.controller.streams.wait(ctx, nil, c.controller.IsOverloaded)
+		return c.controller.streams.wait(ctx, c.controller.IsOverloaded)
 	}
-	return c.controller.reads.wait(ctx, c.input, c.controller.IsOverloaded)
-}
-
-// yieldBeforeResponse precedes the encoding of a response of responseBytes.
-func (c *Call) yieldBeforeResponse(ctx context.Context, responseBytes int64) error {
-	switch {
-	case c.class == ReadStream || responseBytes > SmallCallBytes:
-		return c.yield(ctx)
-	case c.isRead && c.input.isOverLimit() && responseBytes <= unaryQuotaBytes: // It holds no pool while it waits.
-		return c.controller.reads.wait(ctx, c.input, nil)
-	}
-	return nil
+	return c.controller.reads.wait(ctx, c.controller.IsOverloaded)
 }

@@ -16,6 +16,7 @@ type connection struct {
 	port *Port
 	// socket is below the TLS layer, whose Close could block on a write.
 	socket net.Conn
+	input  *admission.InputQueue
 	// authorizedCount is the number of calls in progress whose token the node has accepted.
 	authorizedCount atomic.Int64
 	hasAuthorized   atomic.Bool
@@ -23,7 +24,6 @@ type connection struct {
 	usedAt atomic.Int64
 	// unservedStreams has an element for each stream that has passed the streamGate and not reached the handler.
 	unservedStreams chan struct{}
-	input           *admission.InputQueue
 	// isRefused means that the connection is beyond the limit, so closing it frees no slot.
 	isRefused bool
 
@@ -56,10 +56,11 @@ func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.
 }
 
 // openConnection records an accepted socket.
-func (p *Port) openConnection(socket net.Conn, isRefused bool) *connection {
+func (p *Port) openConnection(accepted net.Conn, isRefused bool) *connection {
+	socket := newInputSocket(accepted)
 	opened := &connection{
-		port: p, socket: socket, isRefused: isRefused, unservedStreams: make(chan struct{}, maxUnservedStreams),
-		input: admission.NewInputQueue(),
+		port: p, socket: socket, input: socket.queue, isRefused: isRefused,
+		unservedStreams: make(chan struct{}, maxUnservedStreams),
 	}
 	opened.usedAt.Store(int64(time.Since(p.startedAt)))
 	p.mutex.Lock()

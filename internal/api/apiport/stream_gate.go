@@ -33,10 +33,7 @@ type streamGate struct {
 
 func (g *streamGate) Read(buffer []byte) (count int, err error) {
 	if g.connection.hasAuthorized.Load() {
-		g.connection.input.SetDecoding(false)
-		count, err = g.Conn.Read(buffer)
-		g.connection.input.SetDecoding(err == nil)
-		return count, err
+		return g.Conn.Read(buffer)
 	}
 	if g.remainingBytes > 0 {
 		count, err = g.Conn.Read(buffer[:min(len(buffer), g.remainingBytes)])
