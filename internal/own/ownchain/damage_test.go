@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 	"github.com/salvora/blocklace/internal/test/hookfs"
@@ -297,5 +298,31 @@ func TestEntryIndexHoldsNoSlotThatALeaderCanReplace(t *testing.T) {
 	testnetwork.Must(file.WriteAt(staleSlot, int64(index)*slotBytes))
 	if err := chain.NewScrub().PrepareStep()(); !errors.Is(err, slotfile.ErrCorrupt) {
 		t.Fatalf("the scrub of a reverted slot has error %v, expected %v", err, slotfile.ErrCorrupt)
+	}
+}
+
+// deviceFS gives each read-only handle the files of device, as if the writer's handle were served from the page cache.
+type deviceFS struct {
+	vfs.FS
+	device vfs.FS
+}
+
+func (f *deviceFS) Open(name string) (vfs.File, error) { return f.device.Open(name) }
+
+func TestScrubFindsARevertedSectorBelowThePageCache(t *testing.T) {
+	disk, device := writeKeyedChain(t, 0), simdisk.New(0)
+	device.Restore(disk.TakeSnapshot())
+	fileSystem := &deviceFS{FS: disk.FS(), device: disk.FS()}
+	chain := testnetwork.Must(Open(getOptions(fileSystem)))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{700}})
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	fileSystem.device = device.FS()
+	var regions []raftlog.Extent
+	for scrub := chain.NewScrub(); !scrub.IsComplete; {
+		requireNoError(t, scrub.PrepareStep()())
+		regions = append(regions, scrub.IncompleteErasures...)
+	}
+	if expected := chain.log.ListErasedRegions(); len(regions) != 1 || !slices.Contains(expected, regions[0]) {
+		t.Errorf("the scrub finds %v, expected one of %v", regions, expected)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
@@ -27,6 +26,8 @@ type Scrub struct {
 	index, sequence, keySlot, summarySlot uint64
 	// entrySequence is the last block of the entries up to index.
 	entrySequence uint64
+	// erasedRegions are those that the step has yet to read back.
+	erasedRegions []raftlog.Extent
 	// Damages are the corrupt regions that the last step found.
 	Damages []Damage
 	// IncompleteErasures are the erased contents, and those without a block, that the last step found not to be all zeros.
@@ -80,7 +81,7 @@ func (s *Scrub) PrepareStep() func() error {
 	entryCursor := s.chain.newSlotCursor(s.entrySequence+1, limit.head.Sequence)
 	contentCursor := s.chain.newSlotCursor(s.sequence+1, limit.head.Sequence)
 	return func() error {
-		s.Damages, s.IncompleteErasures = nil, nil
+		s.Damages, s.IncompleteErasures, s.erasedRegions = nil, nil, nil
 		if limit.appliedIndex == 0 {
 			s.IsComplete = true
 			return nil
@@ -92,6 +93,7 @@ func (s *Scrub) PrepareStep() func() error {
 			s.chain.summaries.Verify(firstSummarySlot, s.summarySlot),
 			s.checkEntries(limit.appliedIndex, &entryCursor),
 			s.checkContents(&contentCursor),
+			s.checkErasedRegions(),
 		)
 		s.IsComplete = s.keySlot == keyEnd && s.summarySlot == summaryEnd &&
 			s.index == limit.appliedIndex && s.sequence == limit.head.Sequence
@@ -128,17 +130,19 @@ func (s *Scrub) checkEntry(reader *windowReader, entry raftlog.StoredEntry, curs
 		return err
 	}
 	regions, err := cursor.listVoidContent(entry)
-	for i := 0; err == nil && i < len(regions); i++ {
-		err = s.checkErased(reader, regions[i])
+	for _, region := range regions {
+		s.addErasedRegion(reader, region)
 	}
 	return err
 }
 
-func (s *Scrub) checkErased(reader *windowReader, region raftlog.Extent) error {
-	data, err := reader.read(contentWindow, region.Offset, region.Length)
-	if !slotfile.IsZero(data) {
-		s.IncompleteErasures = append(s.IncompleteErasures, region)
-	}
+func (s *Scrub) addErasedRegion(reader *windowReader, region raftlog.Extent) {
+	s.erasedRegions = append(s.erasedRegions, region)
+	reader.readBytes += int(region.Length)
+}
+
+func (s *Scrub) checkErasedRegions() (err error) {
+	s.IncompleteErasures, err = s.chain.log.SelectStaleRegions(s.erasedRegions)
 	return err
 }
 
@@ -164,7 +168,8 @@ func (s *Scrub) hasBudget(reader *windowReader) bool {
 func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {
 	switch slot.state {
 	case ContentErased:
-		return s.checkErased(reader, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
+		s.addErasedRegion(reader, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
+		return nil
 	case ContentAvailable:
 		encoding, err := s.checkExtent(reader, Damage{Extent: slot.item})
 		if encoding == nil {

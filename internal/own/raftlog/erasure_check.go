@@ -26,6 +26,8 @@ type erasedRegions struct {
 	regions []Extent
 	// checkedCount of them have been read back at least once.
 	checkedCount int
+	// isFull is set if the last check has kept as many regions as it may.
+	isFull bool
 }
 
 func appendErasedRegions(regions []Extent, overwrites []overwrite) []Extent {
@@ -56,6 +58,9 @@ func (l *Log) IsErasureCheckUrgent() bool {
 	return len(l.erased.regions)-l.erased.checkedCount > maxRecheckedRegions
 }
 
+// HasUncheckedErasures reports that the erasure checks may omit older regions, which then only a scrub reads back.
+func (l *Log) HasUncheckedErasures() bool { return l.erased.isFull }
+
 // ErasureCheck reads erased regions back from the device, because a disk can acknowledge a write and lose it.
 type ErasureCheck struct {
 	log     *Log
@@ -84,28 +89,35 @@ func (l *Log) BeginErasureCheck() *ErasureCheck {
 
 // Run reads the regions.
 func (c *ErasureCheck) Run() error {
-	file, err := c.log.fs.Open(filepath.Join(c.log.directory, logFileName))
-	if err != nil {
-		// A lack of descriptors must not stop the node. This check then reads through the page cache.
-		return c.readRegions(newZeroScanner(c.log.file))
-	}
-	vfs.BypassPageCache(file)
-	return errors.Join(c.readRegions(newZeroScanner(file)), file.Close())
+	return c.log.scanDevice(func(scanner *zeroScanner) (err error) {
+		if c.staleRegions, err = scanner.selectNonzero(c.regions); err == nil {
+			c.staleTailEnd, err = scanner.findNonzeroEnd(c.tail.Offset, c.tail.End())
+		}
+		return err
+	})
 }
 
-func (c *ErasureCheck) readRegions(scanner *zeroScanner) (err error) {
-	compareOffsets := func(first, second Extent) int { return cmp.Compare(first.Offset, second.Offset) }
-	for _, region := range slices.Compact(slices.SortedFunc(slices.Values(c.regions), compareOffsets)) {
-		staleEnd, err := scanner.findNonzeroEnd(region.Offset, region.End())
-		if err != nil {
-			return err
-		}
-		if staleEnd != 0 {
-			c.staleRegions = append(c.staleRegions, region)
-		}
+// SelectStaleRegions returns those of the erased regions that are not all zeros on the device. The page cache would
+// hide a sector that has reverted. It is safe for concurrent use.
+func (l *Log) SelectStaleRegions(regions []Extent) (stale []Extent, _ error) {
+	if len(regions) == 0 {
+		return nil, nil
 	}
-	c.staleTailEnd, err = scanner.findNonzeroEnd(c.tail.Offset, c.tail.End())
-	return err
+	err := l.scanDevice(func(scanner *zeroScanner) (err error) {
+		stale, err = scanner.selectNonzero(regions)
+		return err
+	})
+	return stale, err
+}
+
+func (l *Log) scanDevice(scan func(*zeroScanner) error) error {
+	file, err := l.fs.Open(filepath.Join(l.directory, logFileName))
+	if err != nil {
+		// A lack of descriptors must not stop the node. This scan then reads through the page cache.
+		return scan(newZeroScanner(l.file))
+	}
+	vfs.BypassPageCache(file)
+	return errors.Join(scan(newZeroScanner(file)), file.Close())
 }
 
 // End erases the regions again that Run has found not to be zeros, and returns their number.
@@ -116,7 +128,8 @@ func (c *ErasureCheck) End() (staleCount int) {
 		first--
 		byteCount += int64(log.erased.regions[first].Length)
 	}
-	log.erased = erasedRegions{slices.Clone(log.erased.regions[first:]), len(c.regions) - first}
+	isFull := len(c.regions)-first >= maxRecheckedRegions || byteCount >= maxRecheckedBytes
+	log.erased = erasedRegions{slices.Clone(log.erased.regions[first:]), len(c.regions) - first, isFull}
 	for _, region := range c.staleRegions {
 		log.Erase(region.Offset, region.Length)
 	}
@@ -136,6 +149,20 @@ type zeroScanner struct {
 
 func newZeroScanner(file vfs.File) *zeroScanner {
 	return &zeroScanner{file: file, buffer: vfs.NewAlignedBuffer(scanBufferBytes)}
+}
+
+func (s *zeroScanner) selectNonzero(regions []Extent) (nonzero []Extent, _ error) {
+	compareOffsets := func(first, second Extent) int { return cmp.Compare(first.Offset, second.Offset) }
+	for _, region := range slices.Compact(slices.SortedFunc(slices.Values(regions), compareOffsets)) {
+		nonzeroEnd, err := s.findNonzeroEnd(region.Offset, region.End())
+		if err != nil {
+			return nil, err
+		}
+		if nonzeroEnd != 0 {
+			nonzero = append(nonzero, region)
+		}
+	}
+	return nonzero, nil
 }
 
 // findNonzeroEnd returns the offset after the last nonzero byte from offset to end, or 0 if there is none.

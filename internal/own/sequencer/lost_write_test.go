@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"io"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
+
+var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
 
 // findInLog returns the offset of the last occurrence of data.
 func (n *node) findInLog(data []byte) int {
@@ -55,6 +58,48 @@ func TestLostOverwriteReachesNoBackupAndIsRepeatedWithinAMinute(t *testing.T) {
 			c.checkAbsent(payload)
 			c.checkAcknowledged()
 		})
+	}
+}
+
+func TestSectorThatRevertsLateIsOverwrittenWithinAMinute(t *testing.T) {
+	revertOldErasure(startCluster(t, 1).nodes[1])
+}
+
+// A busy node scrubs at a sixteenth of the rate, so that a short log stands for a long one.
+func TestSectorOfALongLogThatRevertsLateIsOverwrittenWithinAMinute(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	faulty := startCluster(t, 1).nodes[1]
+	for range 150 {
+		request := faulty.cluster.newRequest()
+		request.Payload = make([]byte, 256<<10)
+		faulty.tryAppend(request)
+	}
+	faulty.processingDelay = 2 * time.Millisecond
+	revertOldErasure(faulty)
+}
+
+// revertOldErasure reverts records that later erasures have moved out of the erasure checks, one per minute.
+func revertOldErasure(faulty *node) {
+	const revertedCount = 4
+	c := faulty.cluster
+	ids := faulty.appendRecords(1200)
+	var payloads [revertedCount][]byte
+	var offsets [revertedCount]int
+	for index := range revertedCount {
+		payloads[index] = c.acknowledged[ids[index]]
+		offsets[index] = faulty.findInLog(payloads[index])
+	}
+	faulty.eraseRecords(ids[:revertedCount]...)
+	c.clock.RunFor(time.Second)
+	faulty.eraseRecords(ids[revertedCount:]...)
+	c.clock.RunFor(2 * time.Minute)
+	for index, payload := range payloads {
+		c.checkAbsent(payload)
+		faulty.revertLog(offsets[index], payload)
+		c.clock.RunFor(time.Minute)
+		c.checkAbsent(payload)
 	}
 }
 

@@ -22,7 +22,8 @@ const (
 	erasureCheckTicks = uint64(20 * time.Second / cluster.TickInterval)
 	// pathCheckTicks is how soon an idle node notices that its log was deleted. A write notices at once.
 	pathCheckTicks = uint64(time.Second / cluster.TickInterval)
-	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
+	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes. An erasure check
+	// shortens the rest if only the scrub covers some erased regions.
 	scrubStepTicks = 2
 	scrubRestTicks = uint64(10 * time.Minute / cluster.TickInterval)
 	// scrubThrottleDelay is the processing delay from which a full step, of up to 25 ms, would delay the replica's ticks.
@@ -48,6 +49,8 @@ type maintainer struct {
 	scrub         *ownchain.Scrub
 	isScrubbing   bool
 	nextScrubTick uint64
+	// passStartTick is when the last pass started, and earlyPassTick when the rest after it has lasted as long.
+	passStartTick, earlyPassTick uint64
 	// passRepairCount is the number of repairs when the last pass of the scrub started, and followsRepair
 	// reports that it had grown since the pass before.
 	passRepairCount uint64
@@ -125,6 +128,9 @@ func (m *maintainer) checkErasures() {
 	m.executor.Offload(check.Run, func() error {
 		m.isCheckingErasures = false
 		staleCount := check.End()
+		if log.HasUncheckedErasures() && m.scrub == nil {
+			m.nextScrubTick = min(m.nextScrubTick, m.earlyPassTick)
+		}
 		if staleCount == 0 {
 			return nil
 		}
@@ -145,7 +151,7 @@ func (m *maintainer) mustYieldCPU() bool {
 
 func (m *maintainer) startScrubStep() {
 	if m.scrub == nil {
-		m.scrub = m.chain.NewScrub()
+		m.scrub, m.passStartTick = m.chain.NewScrub(), m.executor.TickCount()
 		m.followsRepair = m.isPassRequested || m.counters.Repairs != m.passRepairCount
 		m.isPassRequested = false
 		m.passRepairCount = m.counters.Repairs
@@ -165,7 +171,7 @@ func (m *maintainer) endScrubStep() error {
 	m.isScrubbing = false
 	m.nextScrubTick = m.executor.TickCount() + scrubStepTicks
 	if m.scrub.IsComplete {
-		m.scrub = nil
+		m.scrub, m.earlyPassTick = nil, 2*m.executor.TickCount()-m.passStartTick
 		m.nextScrubTick = m.executor.TickCount() + scrubRestTicks
 	}
 	return nil
