@@ -45,6 +45,9 @@ type Budget struct {
 	mutex      sync.Mutex
 	current    Measurement
 	isMeasured bool
+	// measuredBytes is current.AvailableBytes before the writes since, and measurementCount numbers the measurement.
+	measuredBytes    int64
+	measurementCount uint64
 	// isOwnChainSuspended is the argument of SetOwnChainSuspended.
 	isOwnChainSuspended bool
 }
@@ -54,6 +57,27 @@ func (b *Budget) SetMeasurement(measured Measurement) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.current, b.isMeasured = measured, true
+	b.measuredBytes, b.measurementCount = measured.AvailableBytes, b.measurementCount+1
+}
+
+// GetMeasuredRoom returns the bytes that class had at the latest measurement, and that measurement's number, which is 0
+// before the first. It is for a writer with a queue, whose charges a measurement drops before they are written.
+func (b *Budget) GetMeasuredRoom(class Class) (roomBytes int64, measurementCount uint64) {
+	if b == nil {
+		return 0, 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.measuredBytes - b.getFloorBytes(class), b.measurementCount
+}
+
+// getFloorBytes returns the available bytes at which class stops. While the reserve is held, that is after the point at
+// which the next measurement releases it.
+func (b *Budget) getFloorBytes(class Class) int64 {
+	if b.current.IsLow {
+		return b.current.ReserveBytes * int64(class) / 8
+	}
+	return b.current.ReserveBytes / 4
 }
 
 // SetOwnChainSuspended states whether the node has refused an entry of the own chain's log that it still lacks.
@@ -117,9 +141,8 @@ func (b *Budget) hasRoom(class Class, byteCount int64) bool {
 	case !b.isMeasured:
 		return true
 	case current.IsLow:
-		return current.AvailableBytes-byteCount >= current.ReserveBytes*int64(class)/8
+		return current.AvailableBytes-byteCount >= b.getFloorBytes(class)
 	default:
-		// This stops a catch-up or a rebuild only after the point at which the next measurement releases the reserve.
-		return class != Graph && class != Indexes || current.AvailableBytes >= current.ReserveBytes/4
+		return class != Graph && class != Indexes || current.AvailableBytes >= b.getFloorBytes(class)
 	}
 }

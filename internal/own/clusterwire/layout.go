@@ -260,6 +260,7 @@ func (m *SpaceReport) code(c *binenc.Codec) {
 	c.CodeBool(&m.IsLow)
 	binenc.CodeNumber(c, &m.LogBytes, MaxCounter, "log size")
 	c.CodeBool(&m.IsThirdAvailable)
+	binenc.CodeNumber(c, &m.MaxLogBytes, MaxCounter, "largest log size")
 }
 
 func (m *ErasureQuery) code(c *binenc.Codec) {

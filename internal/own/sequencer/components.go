@@ -65,6 +65,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 
 func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, processID uint64) {
 	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node, log: s.chain.Log(), budget: options.Space}
+	s.space.durableBytes = s.space.getDurableBytes()
 	s.repairer = &repairer{
 		executor:   s.executor,
 		node:       node,

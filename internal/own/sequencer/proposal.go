@@ -24,8 +24,8 @@ type proposer struct {
 	maySign   func() bool
 	// hasSigningKey reports whether this node can use the key of the next block.
 	hasSigningKey func() bool
-	// admitProposal reports whether the disks have space for a proposal.
-	admitProposal func(*ownchain.Proposal) bool
+	// admitProposal reports whether the disks have space for a proposal behind queuedBytes of others.
+	admitProposal func(proposal *ownchain.Proposal, queuedBytes int64) bool
 	// isRotationUnpublished reports that the last applied block is a rotation which the block store lacks.
 	isRotationUnpublished func() bool
 	// completeProposal returns the first proposal of an entry with what only the leader knows.
@@ -40,6 +40,8 @@ type proposer struct {
 	// queue and lastSerials, by origin, belong to the leader's current term.
 	queue       []queuedProposal
 	lastSerials map[uint64]uint64
+	// queuedBytes is the sum of the sizes in queue.
+	queuedBytes int64
 	// rotationIndex is the entry of the last rotation that the leader has proposed in its term.
 	rotationIndex uint64
 }
@@ -126,9 +128,10 @@ func (p *proposer) forward(pending *pendingProposal) {
 }
 
 func (p *proposer) enqueue(proposal *ownchain.Proposal, originIndex int, isAdoption bool) {
-	if !p.admitProposal(proposal) {
+	if !p.admitProposal(proposal, p.queuedBytes) {
 		return
 	}
+	p.queuedBytes += int64(proposal.Size())
 	p.queue = append(p.queue, queuedProposal{
 		proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption, findRotation(proposal),
 	})
@@ -147,7 +150,7 @@ func (p *proposer) resend(nodeIndex int) {
 }
 
 func (p *proposer) handleLeaderChange() {
-	p.queue, p.lastSerials, p.rotationIndex = nil, nil, 0
+	p.queue, p.queuedBytes, p.lastSerials, p.rotationIndex = nil, 0, nil, 0
 	if leaderIndex := p.node.LeaderIndex(); leaderIndex != cluster.NoNode && !p.node.IsLeader() {
 		p.resend(leaderIndex)
 	}
@@ -209,7 +212,14 @@ func (p *proposer) proposeEntry() {
 	batch[0] = p.completeProposal(batch[0])
 	if p.node.Propose(ownchain.EncodeEntry(batch...)) {
 		clear(selected)
-		p.queue = slices.DeleteFunc(p.queue, func(queued queuedProposal) bool { return queued.Proposal == nil })
+		p.dropQueued(func(queued queuedProposal) bool { return queued.Proposal == nil })
+	}
+}
+
+func (p *proposer) dropQueued(isDropped func(queuedProposal) bool) {
+	p.queue, p.queuedBytes = slices.DeleteFunc(p.queue, isDropped), 0
+	for _, queued := range p.queue {
+		p.queuedBytes += int64(queued.size)
 	}
 }
 
@@ -246,7 +256,7 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 func (p *proposer) tick() {
 	const maxQueuedTicks = uint64(requestTimeout / cluster.TickInterval)
 	isExpired := func(queued queuedProposal) bool { return p.executor.TickCount()-queued.tick > maxQueuedTicks }
-	p.queue = slices.DeleteFunc(p.queue, isExpired)
+	p.dropQueued(isExpired)
 }
 
 func (p *proposer) recordOutcome(outcome ownchain.Outcome) {

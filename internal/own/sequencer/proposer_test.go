@@ -30,7 +30,7 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 	f.isSigningAllowed = true
 	var completedHeads []uint64
 	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.maySign}
-	p.admitProposal = func(*ownchain.Proposal) bool { return true }
+	p.admitProposal = func(*ownchain.Proposal, int64) bool { return true }
 	p.isRotationUnpublished = func() bool { return false }
 	p.hasSigningKey = func() bool { return true }
 	p.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {

@@ -21,6 +21,9 @@ const entryOverheadBytes = 256
 // maxInFlightBytes of the log are few enough to take at any level of the reserve, if they would block all erasures.
 const maxInFlightBytes = 256 << 10
 
+// ampleRoomBytes exceeds what the three nodes can have queued and in flight, and what they add between two reports.
+const ampleRoomBytes = 512 << 20
+
 // A leader without space for the blocks that the confirmation needs yields after stuckLeaderTicks. That doubles with
 // every second attempt, up to maxStuckBackoff times.
 const (
@@ -43,6 +46,11 @@ type spaceTracker struct {
 	logBytes [network.NodeCount]int64
 	// isThirdAvailable has SpaceReport.IsThirdAvailable of each sibling's last report.
 	isThirdAvailable [network.NodeCount]bool
+	// maxLogBytes has SpaceReport.MaxLogBytes of each node.
+	maxLogBytes [network.NodeCount]int64
+	// measurementCount and durableBytes are the number of the budget's measurement and the log's size at the last tick.
+	measurementCount uint64
+	durableBytes     int64
 	// refusedIndex is the last entry that this node had no space for, until it holds that index or the leader changes.
 	refusedIndex uint64
 	// mustYield is set when the leader has dropped a record that its siblings have space for.
@@ -74,14 +82,47 @@ func (t *spaceTracker) sendReports() {
 		third := indexes[1-i]
 		t.node.Send(nodeIndex, &clusterwire.SpaceReport{
 			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(),
-			IsThirdAvailable: t.node.IsLinked(third) && !t.isLow[third],
+			IsThirdAvailable: t.node.IsLinked(third) && !t.isLow[third], MaxLogBytes: t.maxLogBytes[t.selfIndex],
 		})
 	}
 }
 
 func (t *spaceTracker) recordReport(nodeIndex int, report *clusterwire.SpaceReport) {
 	t.isLow[nodeIndex], t.logBytes[nodeIndex] = report.IsLow, report.LogBytes
-	t.isThirdAvailable[nodeIndex] = report.IsThirdAvailable
+	t.isThirdAvailable[nodeIndex], t.maxLogBytes[nodeIndex] = report.IsThirdAvailable, report.MaxLogBytes
+}
+
+// updateMaxLogBytes reports whether the limit has changed. It adds a new measurement to the size that was durable before
+// that, so every entry that the measurement may have missed counts.
+func (t *spaceTracker) updateMaxLogBytes() (hasChanged bool) {
+	previous := t.maxLogBytes[t.selfIndex]
+	if roomBytes, count := t.budget.GetMeasuredRoom(diskspace.Records); count != t.measurementCount {
+		t.measurementCount, t.maxLogBytes[t.selfIndex] = count, 0
+		if roomBytes < ampleRoomBytes {
+			t.maxLogBytes[t.selfIndex] = max(t.durableBytes+roomBytes, 1)
+		}
+	}
+	t.durableBytes = t.getDurableBytes()
+	return t.maxLogBytes[t.selfIndex] != previous
+}
+
+func (t *spaceTracker) getDurableBytes() int64 { return t.log.CountBytes() - t.log.UnsyncedBytes() }
+
+// hasRoomAfter reports whether a node takes a record after queuedBytes that follow this node's log. The last one may
+// exceed its limit, so that a node which refuses records also becomes low on space.
+func (t *spaceTracker) hasRoomAfter(nodeIndex int, queuedBytes int64) bool {
+	return t.maxLogBytes[nodeIndex] == 0 || t.log.CountBytes()+queuedBytes < t.maxLogBytes[nodeIndex]
+}
+
+// hasQuorumRoomAfter is hasRoomAfter for the leader and a follower. A burst is admitted before any node becomes low.
+func (t *spaceTracker) hasQuorumRoomAfter(queuedBytes int64) bool {
+	hasFollower, hasFollowerRoom := false, false
+	for _, nodeIndex := range t.node.SiblingIndexes() {
+		if t.isAvailable(nodeIndex) {
+			hasFollower, hasFollowerRoom = true, hasFollowerRoom || t.hasRoomAfter(nodeIndex, queuedBytes)
+		}
+	}
+	return t.hasRoomAfter(t.selfIndex, queuedBytes) && (hasFollowerRoom || !hasFollower)
 }
 
 // isAvailable reports whether a node can store the leader's records. The leader speaks for one that only it reaches.
@@ -105,19 +146,21 @@ func (t *spaceTracker) mayAppend() bool {
 	return availableCount >= 2 || !slices.Contains(t.isLow[:], true)
 }
 
-// admitProposal reports whether the leader takes a proposal. One that it drops is sent again to the next leader.
-func (t *spaceTracker) admitProposal(proposal *ownchain.Proposal) bool {
+// admitProposal reports whether the leader takes a proposal behind queuedBytes of others. One that it drops is sent
+// again to the next leader.
+func (t *spaceTracker) admitProposal(proposal *ownchain.Proposal, queuedBytes int64) bool {
 	if !slices.ContainsFunc(proposal.Contents, func(content []byte) bool { return len(content) > 0 }) {
 		return true
 	}
 	if !t.mayAppend() {
 		return false
 	}
-	if t.budget.TrySpend(diskspace.Records, int64(proposal.Size())+entryOverheadBytes) {
-		return true
+	byteCount := int64(proposal.Size()) + entryOverheadBytes
+	if !t.budget.HasRoom(diskspace.Records, byteCount) {
+		t.mustYield = true
+		return false
 	}
-	t.mustYield = true
-	return false
+	return t.hasQuorumRoomAfter(queuedBytes) && t.budget.TrySpend(diskspace.Records, byteCount)
 }
 
 // admitEntry reports whether a follower stores the entry that follows its log.
@@ -132,7 +175,8 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, leaderTerm, leaderCommit 
 	}
 	// Once appends have stopped, the quorum needs this node, and a refused entry would block all later erasures.
 	isNeeded := !t.mayAppend() && (len(content) == 0 || t.isInFlight(entry, leaderTerm, leaderCommit))
-	if t.budget.TrySpend(class, int64(len(entry.GetData()))+entryOverheadBytes) || isNeeded {
+	hasRoom := class != diskspace.Records || t.hasRoomAfter(t.selfIndex, 0)
+	if hasRoom && t.budget.TrySpend(class, int64(len(entry.GetData()))+entryOverheadBytes) || isNeeded {
 		return true
 	}
 	t.refusedIndex = entry.GetIndex()
@@ -140,12 +184,15 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, leaderTerm, leaderCommit 
 	return false
 }
 
-// isInFlight tells the few records that were under way when appends stopped from a backlog. An entry of an earlier term
-// can have been committed long ago, so the size of the rest of the log decides about it.
+// isInFlight tells the few records that were under way when appends stopped from a backlog, by the size of the rest
+// of the log. Until that is known, it takes those of the leader's term: an earlier one can have been committed long ago.
 func (t *spaceTracker) isInFlight(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
 	missingBytes, isKnown := t.countMissingBytes()
-	isShort := isKnown && (missingBytes <= maxInFlightBytes || t.budget.HasRoom(diskspace.Reads, missingBytes))
-	return entry.GetIndex() > leaderCommit && (entry.GetTerm() == leaderTerm || isShort)
+	isShort := entry.GetTerm() == leaderTerm
+	if isKnown {
+		isShort = missingBytes <= maxInFlightBytes || t.budget.HasRoom(diskspace.Reads, missingBytes)
+	}
+	return entry.GetIndex() > leaderCommit && isShort
 }
 
 // mayRejoinQuorum reports that the leader may have no other node to commit with, and that all the rest of its log
@@ -172,7 +219,7 @@ func (t *spaceTracker) tick(lacksOwnBlocks func() bool) {
 	}
 	t.budget.SetOwnChainSuspended(t.isSuspended())
 	// Any node can become the leader, whose log a full sibling must then know the size of.
-	if slices.Contains(t.isLow[:], true) {
+	if t.updateMaxLogBytes() || slices.Contains(t.isLow[:], true) {
 		t.sendReports()
 	}
 	if t.mustYield && t.node.IsLeader() {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"math"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func (n *Node) setLowOnSpace(isLow bool) {
@@ -309,5 +311,40 @@ func TestFullFollowerThatIsCutOffFromTheOtherStoresNoRecords(t *testing.T) {
 	}
 	if full.readOnce(t, stored) != sequencer.ContentAvailable {
 		t.Fatal("the full node does not serve the record that it holds")
+	}
+}
+
+func TestBurstOfLargeAppendsStopsAtTheRoomOfEachDisk(t *testing.T) {
+	const roomBytes, payloadBytes = 2 << 20, 1 << 20
+	for name, tightOffsets := range map[string][]int{"a follower": {1}, "both followers": {1, 2}, "the leader": {0}} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		stored, leader := o.appendAndWait(1)[0], o.FindLeader()
+		var tight []*Node
+		for _, offset := range tightOffsets {
+			node := o.Nodes[(leader.peer.NodeIndex+offset)%len(o.Nodes)]
+			node.space.SetMeasurement(diskspace.Measurement{AvailableBytes: roomBytes + 1<<20, ReserveBytes: 4 << 20})
+			tight = append(tight, node)
+		}
+		s.Clock.RunFor(time.Second)
+		for range 8 {
+			o.Append(o.NewRecord(payloadBytes))
+		}
+		s.Clock.RunFor(2 * time.Second)
+		for _, node := range tight {
+			info := testnetwork.Must(node.Disk.FS().Stat(path.Join(datadir.Own, "log")))
+			if info.Size() < roomBytes || info.Size() > roomBytes+2*payloadBytes {
+				t.Errorf("%s: the log of %v has %d bytes, expected about %d", name, node, info.Size(), roomBytes)
+			}
+			node.fillDisk(1 << 16)
+		}
+		o.Erase(stored)
+		if s.Clock.RunFor(10 * time.Second); !stored.isErased {
+			t.Errorf("%s: the erasure has failed", name)
+		}
+		for _, node := range tight {
+			node.fillDisk(math.MaxInt64)
+		}
+		s.CheckFinalState()
 	}
 }
