@@ -146,12 +146,7 @@ func (r *Roster) Pin() *Roster {
 func (r *Roster) PinConfigured() *Roster {
 	next, pinned := *r, r.position
 	for {
-		last, previous := r.findAmendment(pinned.authority), position{}
-		if count := len(pinned.removals); count > 0 {
-			last, previous = r.findAmendment(pinned.removals[count-1]), position{pinned.authority, pinned.removals[:count-1]}
-		} else if last != nil {
-			previous = last.getPosition()
-		}
+		last, previous := r.findLastChange(pinned)
 		if last == nil || !last.isRemoval() || last.ReplaceRootKey == nil {
 			next.pinned = pinned
 			return &next

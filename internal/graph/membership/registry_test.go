@@ -166,6 +166,39 @@ func TestOutvotedConfigurationIsReportedUntilItIsRemoved(t *testing.T) {
 	}
 }
 
+func TestStartSpreadsNoConfiguredReplacementThatVoidsAnAmendment(t *testing.T) {
+	sign := func(change roster.Change, signerIndexes ...int) []byte {
+		amendment := testnetwork.Must(consortium.Roster.Propose(change))
+		for _, index := range signerIndexes {
+			testnetwork.Must(0, amendment.Sign(consortium.Members[index].RootKey))
+		}
+		return amendment.AppendEncoding(nil)
+	}
+	key := testnetwork.PublicKey(consortium.DeriveKey("replacement"))
+	state := roster.RootState{Member: consortium.Members[2].ID, RootKey: roster.Key(key)}
+	replacement := sign(roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: state}}, 0, 1, 3)
+	admission := roster.Change{Admit: &roster.Admission{Member: consortium.NewApplicant(5).Description}}
+	registry, completeWrites := openRegistry(t)
+	options := registry.options
+	options.Genesis = testnetwork.Must(consortium.Roster.PinAll([][]byte{replacement}))
+	// The second copy has a spare signature.
+	for _, signerIndexes := range [][]int{{0, 1, 2}, {0, 1, 3}} {
+		testnetwork.Must(0, registry.Add(makeDocument(sign(admission, signerIndexes...))))
+		completeWrites()
+		members := testnetwork.Must(Open(options)).State().Roster
+		member, _ := members.Member(state.Member)
+		isReplaced, voidCount := member.CurrentRootKey() == key, len(members.ListVoidAmendments())
+		if isReplaced != (signerIndexes[2] == 3) || voidCount > 0 {
+			t.Errorf(
+				"with signers %v, the key is replaced: %t, and %d amendments are void",
+				signerIndexes,
+				isReplaced,
+				voidCount,
+			)
+		}
+	}
+}
+
 func TestUnverifiedPeerIsOnlyAskedForRosterUpdates(t *testing.T) {
 	registry, completeWrites := openRegistry(t)
 	testnetwork.Must(0, registry.Add(makeDocument(revokeMember(consortium.Roster, 4))))
