@@ -34,6 +34,8 @@ type segmentMover struct {
 	sealedBytes int64
 	// keptCount counts the segments that stay local because Path has others of their numbers.
 	keptCount int
+	// duplicateCount counts the files that are staged as copies of those in Path.
+	duplicateCount int
 }
 
 type sealedSegment struct {
@@ -72,10 +74,14 @@ func (m *segmentMover) holdsOtherSegment(stem string) (bool, error) {
 	return !bytes.Equal(existing, unpacked), errors.Join(err, readErr)
 }
 
-// explainError adds the remedy to a lack of local space that the kept segments may have caused.
+// explainError adds the remedy to a lack of space that the files in Path may have caused.
 func (m *segmentMover) explainError(err error) error {
-	if m.keptCount == 0 || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if m.keptCount+m.duplicateCount == 0 || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
+	}
+	if m.keptCount == 0 {
+		return fmt.Errorf("%w; %s has no hard links, so it needs space for a second copy: if no node uses it, empty it",
+			err, m.Path)
 	}
 	const format = "%w; %d segments stayed local because %s has others: if no node uses that directory, empty it"
 	return fmt.Errorf(format, err, m.keptCount, m.Path)
@@ -97,15 +103,34 @@ func (m *segmentMover) moveSegment(stem string) error {
 		}
 	}
 	for _, source := range []string{stem + ".log", stem + ".index"} {
-		data, err := os.ReadFile(source)
-		if err == nil {
-			err = durable.ReplaceFile(vfs.Default, filepath.Join(m.staging, filepath.Base(source)), data)
-		}
-		if err != nil {
+		if err := m.stageFile(source); err != nil {
 			return err
 		}
 	}
 	return os.Remove(stem + ".log")
+}
+
+// stageFile links a file that Path already has, so that an intact archive needs no free space. It copies any other,
+// and so it does on a file system without hard links.
+func (m *segmentMover) stageFile(source string) error {
+	data, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	existingPath, stagedPath := filepath.Join(
+		m.Path,
+		filepath.Base(source),
+	), filepath.Join(
+		m.staging,
+		filepath.Base(source),
+	)
+	if existing, err := os.ReadFile(existingPath); err == nil && bytes.Equal(existing, data) {
+		if os.Link(existingPath, stagedPath) == nil {
+			return nil
+		}
+		m.duplicateCount++
+	}
+	return durable.ReplaceFile(vfs.Default, stagedPath, data)
 }
 
 // install adds the moved segments to Path. A node ignores them until its local files are installed.

@@ -95,6 +95,23 @@ func TestRestoreUnpacksOlderSegmentsIntoTheSecondDirectory(t *testing.T) {
 	}
 }
 
+func TestRestoreCopiesNoSegmentThatTheSecondDirectoryHas(t *testing.T) {
+	members := testnetwork.New(1, 2)
+	second, self := SecondDirectory{Path: t.TempDir()}, network.Peer{Member: members.Members[0].ID}
+	saved, logPath := backUpSegments(t, members, segmentCount), filepath.Join(second.Path, "00000001.log")
+	var infos [2]os.FileInfo
+	for index := range infos {
+		testnetwork.Must(Restore(bytes.NewReader(saved), lockDirectory(t), second, members.ID, self, keepFiles))
+		infos[index] = testnetwork.Must(os.Stat(logPath))
+	}
+	if !os.SameFile(infos[0], infos[1]) {
+		t.Errorf("the second restore has written %s again", logPath)
+	}
+	if _, err := os.Stat(filepath.Join(second.Path, datadir.Staging)); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the staging directory has the error %v, expected that it is removed", err)
+	}
+}
+
 func TestRestoreRefusesASecondDirectoryThatIsNotMounted(t *testing.T) {
 	members := testnetwork.New(1, 2)
 	second := SecondDirectory{Path: filepath.Join(t.TempDir(), "absent", "node")}
