@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
-// erasureQueryTicks is the time between the queries of a node at which no read waits, and the timeout of one.
+// erasureQueryTicks is the longest time between two queries.
 const erasureQueryTicks = uint64(time.Second / cluster.TickInterval)
 
 // erasureExchange lets a follower that has no space for the end of the log erase and serve the records that it holds.
@@ -28,14 +28,21 @@ type erasureExchange struct {
 	logger        *slog.Logger
 
 	// query is the latest one. Its Round starts from the process's ID, so that no answer reaches a later process.
-	query     clusterwire.ErasureQuery
-	isAsking  bool
-	askedTick uint64
+	query clusterwire.ErasureQuery
+	// openRoundCount is the number of latest rounds whose answers still count. A barrier can take longer than a round.
+	openRoundCount uint64
+	askedTick      uint64
 	// scannedIndex ends the entries whose erasures of blocks up to query.Head are carried out.
 	scannedIndex uint64
 	isListing    bool
-	// queued wait for the next query, and asking for a complete answer.
-	queued, asking []repairWaiter
+	// waiters are in the order of their rounds.
+	waiters []erasureWaiter
+}
+
+// erasureWaiter waits for a complete answer to round or a later one.
+type erasureWaiter struct {
+	repairWaiter
+	round uint64
 }
 
 // covers reports whether a read of blocks up to lastSequence, where 0 is the end of the chain, must use await.
@@ -45,8 +52,8 @@ func (e *erasureExchange) covers(lastSequence uint64) bool {
 
 // await calls run once the held records reflect every erasure that was acknowledged before the call.
 func (e *erasureExchange) await(request *operation, run func() error) {
-	e.queued = append(e.queued, repairWaiter{request, run})
-	if !e.isAsking {
+	e.waiters = append(e.waiters, erasureWaiter{repairWaiter{request, run}, e.query.Round + 1})
+	if e.openRoundCount == 0 {
 		e.sendQuery()
 	}
 }
@@ -74,9 +81,8 @@ func (e *erasureExchange) listErasures() {
 
 func (e *erasureExchange) tick() {
 	e.listErasures()
-	isFinished := func(waiter repairWaiter) bool { return waiter.operation.IsFinished() }
-	e.queued, e.asking = slices.DeleteFunc(e.queued, isFinished), slices.DeleteFunc(e.asking, isFinished)
-	isNeeded := e.space.isSuspended() || len(e.queued)+len(e.asking) > 0
+	e.waiters = slices.DeleteFunc(e.waiters, func(waiter erasureWaiter) bool { return waiter.operation.IsFinished() })
+	isNeeded := e.space.isSuspended() || len(e.waiters) > 0
 	if isNeeded && e.executor.TickCount() >= e.askedTick+erasureQueryTicks {
 		e.sendQuery()
 	}
@@ -88,12 +94,12 @@ func (e *erasureExchange) sendQuery() {
 		return
 	}
 	if head := e.chain.Head(); head != e.query.Head {
-		e.query.Head, e.scannedIndex = head, 0
+		e.query.Head, e.scannedIndex, e.openRoundCount = head, 0, 0
 	}
 	e.query.Round++
 	e.query.AfterIndex = max(e.scannedIndex, e.chain.AppliedIndex())
-	e.asking, e.queued = append(e.asking, e.queued...), nil
-	e.isAsking, e.askedTick = true, e.executor.TickCount()
+	e.openRoundCount++
+	e.askedTick = e.executor.TickCount()
 	e.node.Send(leaderIndex, &e.query)
 }
 
@@ -127,10 +133,11 @@ func (e *erasureExchange) holdsBlock(id block.ID) (bool, error) {
 }
 
 func (e *erasureExchange) handleAnswer(answer *clusterwire.ErasureAnswer) error {
-	if !e.isAsking || answer.Round != e.query.Round {
+	laterRoundCount := e.query.Round - answer.Round
+	if laterRoundCount >= e.openRoundCount {
 		return nil
 	}
-	e.isAsking, e.scannedIndex = false, answer.LastIndex
+	e.openRoundCount, e.scannedIndex = laterRoundCount, max(e.scannedIndex, answer.LastIndex)
 	for _, erasure := range answer.Erasures {
 		if err := e.chain.EraseAhead(ownchain.Erasure(erasure)); err != nil {
 			return err
@@ -138,9 +145,11 @@ func (e *erasureExchange) handleAnswer(answer *clusterwire.ErasureAnswer) error 
 	}
 	var answered []repairWaiter
 	if answer.IsComplete && e.chain.Head() == e.query.Head {
-		answered, e.asking = e.asking, nil
+		for len(e.waiters) > 0 && e.waiters[0].round <= answer.Round {
+			answered, e.waiters = append(answered, e.waiters[0].repairWaiter), e.waiters[1:]
+		}
 	}
-	if !answer.IsComplete || len(e.queued)+len(e.asking) > 0 {
+	if e.openRoundCount == 0 && (!answer.IsComplete || len(e.waiters) > 0) {
 		e.sendQuery()
 	}
 	return retryWaiters(answered)

@@ -169,6 +169,30 @@ func TestNodeWithoutSpaceForTheLogErasesAndServesTheRecordsThatItHolds(t *testin
 	}
 }
 
+func TestNodeWithoutSpaceForTheLogErasesBesideASlowSibling(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	stored := o.appendAndWait(2)
+	s.Clock.RunFor(time.Second)
+	leaderIndex := o.FindLeader().peer.NodeIndex
+	full, slow := o.Nodes[(leaderIndex+1)%len(o.Nodes)], o.Nodes[(leaderIndex+2)%len(o.Nodes)]
+	full.fillDisk(0)
+	o.appendAndWait(20)
+	slow.SetSyncDuration(1100 * time.Millisecond)
+	defer o.StartLoad(Load{BatchesPerSecond: 15, MaxPayloadBytes: 10})()
+	s.Clock.RunFor(5 * time.Second)
+	o.Erase(stored[0])
+	s.Clock.RunFor(20 * time.Second)
+	if paths := full.Disk.FindBytes(stored[0].Request.Payload); len(paths) > 0 {
+		t.Errorf("%v holds the payload of an erased record", paths)
+	}
+	readErr := errors.New("the read has not returned")
+	full.Core().Sequencer.ReadContent(stored[1].ID, func(_ sequencer.Content, err error) { readErr = err })
+	if s.Clock.RunFor(5 * time.Second); readErr != nil {
+		t.Errorf("reading a held record: %v", readErr)
+	}
+}
+
 func TestOrganizationErasesAfterAJointRestartWhicheverFullNodeIsElected(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
