@@ -415,3 +415,28 @@ func TestChainWhoseRecordsHaveNoRoomForTipsStillWitnesses(t *testing.T) {
 	}
 	t.Fatal("no block points to the other member's")
 }
+
+func TestAppendsOfOneNodeKeepTheirOrderAcrossAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := startCluster(t, seed)
+		leader, follower, _ := c.getRoles()
+		var pending []*[]sequencer.AppendResult
+		for tick := range 3000 {
+			if tick == 100 {
+				leader.kill()
+			}
+			pending = append(pending, follower.startAppend(c.newRequest()))
+			c.clock.RunFor(time.Millisecond)
+		}
+		var last uint64
+		for index, results := range pending {
+			result := c.waitForResults(results)[0]
+			if result.Err != nil || result.ID.Sequence <= last {
+				t.Fatalf("seed %d: append %d has sequence %d and error %v, expected one above %d",
+					seed, index, result.ID.Sequence, result.Err, last)
+			}
+			last = result.ID.Sequence
+		}
+	}
+}

@@ -105,7 +105,8 @@ func (p *proposer) submit() {
 		p.sent = p.sent[1:]
 	}
 	p.unsent = slices.DeleteFunc(p.unsent, (*pendingProposal).isAbandoned)
-	if p.node.LeaderIndex() == cluster.NoNode {
+	// A proposal of an earlier term may have to be sent again, and no later one may pass it.
+	if p.node.LeaderIndex() == cluster.NoNode || len(p.sent) > 0 && p.sent[0].term < p.node.Term() {
 		return
 	}
 	for _, pending := range p.unsent {
