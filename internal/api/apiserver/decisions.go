@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"strconv"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -129,18 +128,9 @@ func (s *decisionService) ListDecisions(
 	if err != nil {
 		return nil, err
 	}
-	var next uint64
-	if request.GetNewestFirst() {
-		next = block.MaxSequence
-	}
-	if request.GetCursor() != "" {
-		position, err := removeCursorOwner(request.GetCursor(), s.Self.Member.String())
-		if err != nil {
-			return nil, err
-		}
-		if next, err = strconv.ParseUint(position, 10, 64); err != nil {
-			return nil, newInvalidArgument("cursor is not one that ListDecisions has returned")
-		}
+	start, err := s.parseListCursor(request)
+	if err != nil {
+		return nil, err
 	}
 	filter, err := s.parseDecisionFilter(ctx, request.GetFilter())
 	if err != nil {
@@ -148,7 +138,8 @@ func (s *decisionService) ListDecisions(
 	}
 	response, members := &lacev1.ListDecisionsResponse{}, s.getStanding()
 	var shown []block.ID
-	filter.StartSequence, filter.IsNewestFirst = next, request.GetNewestFirst()
+	var next uint64
+	filter.StartSequence, filter.IsNewestFirst = start.sequence, request.GetNewestFirst()
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
 		next, response.HasMore, err = s.decisions.List(ctx, *filter, limit, func(listed *decisions.Decision) bool {
@@ -164,7 +155,9 @@ func (s *decisionService) ListDecisions(
 	if err != nil {
 		return nil, err
 	}
-	response.Cursor = addCursorOwner(strconv.FormatUint(next, 10), s.Self.Member.String())
+	if response.Cursor, err = s.advanceListCursor(ctx, start, next); err != nil {
+		return nil, err
+	}
 	response.LostRecordCount = s.decisions.CountLostRecords()
 	return response, s.awaitSecondHolder(ctx, shown...)
 }

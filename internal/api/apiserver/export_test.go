@@ -34,7 +34,7 @@ const fakePageRecords = 4
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	// The chain keeps no decision, so their lookups and their tracker see an empty one.
 	if filter.IdempotencyKey != "" || filter.Limit == decisions.MaxReadRecords ||
-		filter.FirstSequence == block.MaxSequence {
+		filter.FirstSequence > uint64(len(s.records)) {
 		if run := s.beforeDecisionRead.Load(); run != nil {
 			(*run)()
 		}

@@ -91,6 +91,11 @@ func (s *Service) List(
 	return next, hasMore, nil
 }
 
+// ReadOwnID returns the ID of the own block at sequence, or the zero ID if the chain ends before it.
+func (s *Service) ReadOwnID(ctx context.Context, sequence uint64) (block.ID, error) {
+	return s.chain.readID(ctx, sequence)
+}
+
 // refreshRows adds the verdicts that rows no longer await. Nodes receive verdicts in different orders, and so
 // differ in which of them came after a decision was final. It also adds those that pending has yet to find.
 func (s *Service) refreshRows(

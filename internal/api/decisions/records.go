@@ -135,8 +135,17 @@ func (c ownChain) contains(ctx context.Context, id block.ID) (bool, error) {
 	if id.Sequence == 0 {
 		return true, nil
 	}
-	page, err := c.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
-	return len(page.Records) > 0 && page.Records[0].ID == id, err
+	stored, err := c.readID(ctx, id.Sequence)
+	return stored == id, err
+}
+
+// readID returns the zero ID if the chain ends before sequence.
+func (c ownChain) readID(ctx context.Context, sequence uint64) (block.ID, error) {
+	page, err := c.readPage(ctx, sequencer.RecordFilter{FirstSequence: sequence, LastSequence: sequence})
+	if err != nil || len(page.Records) == 0 {
+		return block.ID{}, err
+	}
+	return page.Records[0].ID, nil
 }
 
 func (c ownChain) readLastSequence(ctx context.Context) (uint64, error) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -229,6 +231,44 @@ func TestListsAndWatchesCountTheRecordsThatARestoreHasLost(t *testing.T) {
 			t.Errorf("the watch starts with {%v} and error %v, expected one lost record", response, err)
 		}
 		break
+	}
+}
+
+func TestListCursorIsRefusedAfterARestoreHasLostItsBlock(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o := organizations[0]
+	startAll(organizations...)
+	proposeAndList := func() (cursor string) {
+		_, err := o.api.RecordProposal(
+			newContext(t),
+			&lacev1.RecordProposalRequest{Record: &lacev1.AppendRequest{Terms: []byte("terms")}},
+		)
+		requireNoError(t, err)
+		page, err := o.api.ListDecisions(newContext(t), &lacev1.ListDecisionsRequest{})
+		requireNoError(t, err)
+		return page.GetCursor()
+	}
+	keptCursor, path := proposeAndList(), filepath.Join(t.TempDir(), "backup.tar")
+	runLace(t, "--profile", o.Profile, "backup", path)
+	organizations[1].stopAll()
+	lostCursor := proposeAndList()
+	o.stopAll()
+	for _, node := range o.Nodes {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		runLace(t, "restore", path, "--config", node.Config)
+	}
+	startAll(organizations...)
+	for newCount := range 2 { // The chain ends before the cursor, and then has another block there.
+		page, err := o.api.ListDecisions(newContext(t), &lacev1.ListDecisionsRequest{Cursor: keptCursor})
+		if err != nil || len(page.GetDecisions()) != newCount {
+			t.Errorf("the kept cursor returns {%v} and error %v, expected %d decisions", page, err, newCount)
+		}
+		_, err = o.api.ListDecisions(newContext(t), &lacev1.ListDecisionsRequest{Cursor: lostCursor})
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("the lost cursor returns the error %v, expected failed_precondition", err)
+		}
+		proposeAndList()
 	}
 }
 
