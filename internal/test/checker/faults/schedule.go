@@ -182,6 +182,9 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 	if slices.Contains(s.Names, Flood) && (slices.Contains(s.Names, Equivocate) || slices.Contains(s.Names, ImportForks)) {
 		return fmt.Errorf("%s excludes %s and %s, which bar the one dishonest member too", Flood, Equivocate, ImportForks)
 	}
+	if slices.Contains(s.Names, "corrupt-sealed") && slices.ContainsFunc(s.Names, NeedsSmallQuota) {
+		return fmt.Errorf("corrupt-sealed excludes %s and %s, whose quota is smaller than its records", Flood, ImportForks)
+	}
 	random := rand.New(rand.NewPCG(s.Seed, 0))
 	template := scenario{
 		ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, recoveryTimeout: s.RecoveryTimeout,
