@@ -163,3 +163,24 @@ func TestVoteSurvivesAndForeignStateIsRefused(t *testing.T) {
 		t.Fatalf("error for a later format is %v", err)
 	}
 }
+
+func TestBacklogOfSmallErasuresTakesFewSyncs(t *testing.T) {
+	const recordBytes, recordCount, maxWriteCount = 100, 80_000, 25
+	log := openLog(t, simdisk.New(0))
+	data := EncodeData(nil, [][]byte{bytes.Repeat([]byte{1}, recordBytes*recordCount)})
+	requireNoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}}))
+	writeAll(t, log)
+	for i := range int64(recordCount) {
+		log.Erase(getCommandOffset(0)+i*recordBytes, recordBytes)
+	}
+	log.ReleaseOverwrites()
+	for range maxWriteCount {
+		if write := log.BeginWrite(log.endOffset); write != nil {
+			requireNoError(t, write.Run())
+			log.EndWrite()
+		}
+	}
+	if count := log.PendingOverwriteCount(); count > 0 {
+		t.Errorf("%d overwrites remain after %d writes, expected none", count, maxWriteCount)
+	}
+}

@@ -21,7 +21,10 @@ const (
 	// so the delay is small unless erasure falls behind.
 	minOverwritesPerWrite = 16
 	maxOverwritesPerWrite = 512
-	// maxOverwriteBytes ends the overwrites of a write. A replay overwrites holes, which takes disk space until the sync.
+	// maxDeferredOverwrites is the backlog that those bounds may leave. Nothing slows down the erasures for a follower
+	// with a slow disk, so its writes must grow with its backlog.
+	maxDeferredOverwrites = 8 * maxOverwritesPerWrite
+	// maxOverwriteBytes ends the overwrites of a write, in the blocks that they touch. A replay overwrites holes, which takes disk space until the sync.
 	maxOverwriteBytes = 8 << 20
 	// maxSpareBytes bounds the frame buffer that is kept for reuse.
 	maxSpareBytes = 1 << 20
@@ -164,10 +167,17 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 // takeOverwrites removes the due overwrites whose entries are already durable.
 func (l *Log) takeOverwrites(committedOffset int64) (taken []overwrite, largeCount int) {
 	dueCount := int(l.dueOverwriteCount - l.durableOverwriteCount)
-	limit, count := min(dueCount, max(2*l.lastOverwriteCount, minOverwritesPerWrite), maxOverwritesPerWrite), 0
+	maxCount := max(maxOverwritesPerWrite, dueCount-maxDeferredOverwrites)
+	limit, count := min(dueCount, max(2*l.lastOverwriteCount, minOverwritesPerWrite), maxCount), 0
 	endOffset, byteCount := min(committedOffset, l.durableOffset), int64(0)
+	previousBlock := int64(-1)
 	for ; count < limit && byteCount < maxOverwriteBytes && l.overwrites[count].offset < endOffset; count++ {
-		byteCount += l.overwrites[count].length
+		region := l.overwrites[count]
+		firstBlock, lastBlock := region.offset/sparse.BlockBytes, (region.offset+region.length-1)/sparse.BlockBytes
+		if firstBlock == previousBlock {
+			firstBlock++
+		}
+		byteCount, previousBlock = byteCount+(lastBlock-firstBlock+1)*sparse.BlockBytes, lastBlock
 	}
 	l.lastOverwriteCount = count
 	if count == dueCount {

@@ -1,0 +1,10 @@
+# 410: a slow follower erased only 512 records per fsync
+
+- **Found by** a model that acted as a tester, on real processes.
+- **How it showed.** With fsyncs of 500 ms, a ready follower still held 29,840 of 80,000 small payloads 60 s after their erasure.
+- **Cause.** A write took at most 512 overwrites, whatever the backlog, and only the node that takes the call refuses erasures for
+  its own backlog.
+- **Fix.** That bound leaves a backlog of at most 4,096. Beyond it the writes keep doubling, up to 8 MiB of touched blocks.
+- **Test.** raftlog `TestBacklogOfSmallErasuresTakesFewSyncs`; the tester's script.
+- **Failed attempts.** None.
+- **Cost.** While over 4,096 erasures are pending, an append can share its fsync with 8 MiB of them, where it was 512 records.
