@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -16,6 +17,10 @@ func (c BranchCounts) Add(other BranchCounts) BranchCounts {
 	return BranchCounts{c.Direct + other.Direct, c.Indirect + other.Indirect}
 }
 
+func (c BranchCounts) exceeds(limit BranchCounts) bool {
+	return c.Direct > limit.Direct || c.Indirect > limit.Indirect
+}
+
 // ByteBudget limits the price of the branches that a member points to.
 type ByteBudget interface {
 	// GetBranchPrice returns the price of the branch that ends in head.
@@ -24,9 +29,13 @@ type ByteBudget interface {
 	ChargePast(totalBytes float64) (availableBytes, maxBytes float64)
 }
 
+// maxUndoneStepCount bounds the work for heads that are not selected. Each could walk the same past again.
+const maxUndoneStepCount = 1 << 16
+
 // SelectHeadsWithinLimit returns those of heads to which sponsor can point, in addition to its stored pointers, without
 // having more than limit branches in its past or exceeding budget. A head that exceeds the whole budget takes all of
 // it. A branch counts also if another member points to it: a node that lacks that pointer charges sponsor.
+// It omits the remaining heads once it has undone maxUndoneStepCount steps.
 func (v View) SelectHeadsWithinLimit(
 	heads []block.ID,
 	sponsor block.MemberID,
@@ -39,16 +48,20 @@ func (v View) SelectHeadsWithinLimit(
 	total, totalBytes := walk.visitTargets(chains[sponsor])
 	availableBytes, maxBytes := budget.ChargePast(totalBytes)
 	for _, id := range heads {
+		if walk.undoneStepCount > maxUndoneStepCount {
+			break
+		}
 		owner := chains[id.Creator]
 		start := cmp.Or(owner.forkHeads[id.Hash], &owner.main)
-		added, addedBytes := walk.visit(walkStep{branch: start, sequence: id.Sequence, origin: owner})
-		sum, addedBytes := total.Add(added), min(addedBytes, maxBytes)
-		if added.Direct > 0 && sum.Direct > limit.Direct || added.Indirect > 0 && sum.Indirect > limit.Indirect ||
-			addedBytes > max(availableBytes, 0) {
+		remaining := BranchCounts{
+			limit.Direct - min(total.Direct, limit.Direct), limit.Indirect - min(total.Indirect, limit.Indirect),
+		}
+		added, addedBytes := walk.visit(walkStep{branch: start, sequence: id.Sequence, origin: owner}, remaining)
+		if addedBytes = min(addedBytes, maxBytes); added.exceeds(remaining) || addedBytes > max(availableBytes, 0) {
 			walk.undoVisit()
 			continue
 		}
-		total, availableBytes, selected = sum, availableBytes-addedBytes, append(selected, id)
+		total, availableBytes, selected = total.Add(added), availableBytes-addedBytes, append(selected, id)
 	}
 	return selected
 }
@@ -67,6 +80,8 @@ type branchWalk struct {
 	reached map[*branch]uint64
 	// previous holds the values of reached that the last visit has replaced.
 	previous []walkStep
+	// stepCount counts the steps of the last visit.
+	stepCount, undoneStepCount int
 }
 
 // visitTargets visits what the main branch of source, which may be nil, points to.
@@ -75,16 +90,18 @@ func (w *branchWalk) visitTargets(source *chain) (counts BranchCounts, byteCount
 		return counts, 0
 	}
 	for _, e := range source.main.getLinks().outgoing {
-		added, addedBytes := w.visit(walkStep{branch: e.target, sequence: e.targetSequence, origin: e.target.chain})
+		start := walkStep{branch: e.target, sequence: e.targetSequence, origin: e.target.chain}
+		added, addedBytes := w.visit(start, BranchCounts{math.MaxUint64, math.MaxUint64})
 		counts, byteCount = counts.Add(added), byteCount+addedBytes
 	}
 	return counts, byteCount
 }
 
 // visit counts the fork branches that it reaches for the first time, and prices those and their main branches.
-func (w *branchWalk) visit(start walkStep) (counts BranchCounts, byteCount float64) {
-	w.previous = w.previous[:0]
-	for stack := []walkStep{start}; len(stack) > 0; {
+// It ends once the counts exceed limit.
+func (w *branchWalk) visit(start walkStep, limit BranchCounts) (counts BranchCounts, byteCount float64) {
+	w.previous, w.stepCount = w.previous[:0], 0
+	for stack := []walkStep{start}; len(stack) > 0 && !counts.exceeds(limit); {
 		step := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
 		b, visited := step.branch, w.reached[step.branch]
@@ -104,10 +121,12 @@ func (w *branchWalk) visit(start walkStep) (counts BranchCounts, byteCount float
 				counts.Direct++
 			}
 		}
+		w.stepCount++
 		for _, e := range b.listEdgesAfter(visited) {
 			if e.sourceSequence > step.sequence {
 				break
 			}
+			w.stepCount++
 			stack = append(stack, walkStep{e.target, e.targetSequence, step.origin, isIndirect})
 		}
 	}
@@ -115,6 +134,7 @@ func (w *branchWalk) visit(start walkStep) (counts BranchCounts, byteCount float
 }
 
 func (w *branchWalk) undoVisit() {
+	w.undoneStepCount += w.stepCount
 	for _, step := range slices.Backward(w.previous) {
 		w.reached[step.branch] = step.sequence
 	}

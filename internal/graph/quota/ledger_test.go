@@ -396,6 +396,40 @@ func TestBranchCountsForTipsAlthoughAnotherMemberPointsIntoIt(t *testing.T) {
 	}
 }
 
+// countingBudget counts the branches that a selection visits.
+type countingBudget struct {
+	*quota.Ledger
+	visitCount int
+}
+
+func (b *countingBudget) GetBranchPrice(head block.ID) float64 {
+	b.visitCount++
+	return b.Ledger.GetBranchPrice(head)
+}
+
+// Each branch leaves the one before, so the past of the last head has them all.
+func TestSelectionOfTipsAmongNestedBranchesDoesBoundedWork(t *testing.T) {
+	const branchCount = 2000
+	n, chain := newNodeWithOffender(t)
+	var heads []block.ID
+	for range branchCount {
+		last := chain.Append().Sequence
+		sent := testquota.StartFork(chain, last, 0)
+		n.StorePack(sent.SignRange(last, last+1))
+		heads = append(heads, sent.Head())
+	}
+	for name, test := range map[string]struct {
+		heads         []block.ID
+		maxVisitCount int
+	}{"all heads": {heads, 2 * branchCount}, "only heads with a long past": {heads[branchCount/2:], 70_000}} {
+		budget := &countingBudget{Ledger: n.Ledger}
+		n.Store.Committed().SelectHeadsWithinLimit(test.heads, n.GetID(self), n.GetOwnBranchLimit(), budget)
+		if budget.visitCount > test.maxVisitCount {
+			t.Errorf("%s: %d branches are visited, expected at most %d", name, budget.visitCount, test.maxVisitCount)
+		}
+	}
+}
+
 // publishRanges charges the leader's own account with about half of its base.
 func publishRanges(chain *testnetwork.Chain, leader *testquota.Node, followers ...*testquota.Node) {
 	for range 60 {
