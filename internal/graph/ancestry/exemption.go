@@ -24,7 +24,9 @@ func (s *search) addCandidate(target need) {
 	}
 	candidate := Candidate{target.id, target.id.Creator}
 	isOther := func(member block.MemberID) bool { return member != target.id.Creator }
-	if index := slices.IndexFunc(target.Sponsors, isOther); index >= 0 {
+	if target.IsOffered {
+		candidate.Sponsor = s.options.Source
+	} else if index := slices.IndexFunc(target.Sponsors, isOther); index >= 0 {
 		candidate.Sponsor = target.Sponsors[index]
 	}
 	if !slices.Contains(s.candidates, candidate) {
@@ -38,13 +40,17 @@ func (s *search) hasUnneededEnd(current *entry) bool {
 		!s.exemptions[current.LastID()]
 }
 
-// selectRefusedBlock returns the block to ask the peers about for a refused range: its end, if they hold the needed one.
-func (s *search) selectRefusedBlock(current *entry) need {
+// recordRefusedRange selects the block to ask the peers about: the range's end, if they hold the needed one.
+// Ends are not sampled, since one being held says nothing about another.
+func (s *search) recordRefusedRange(current *entry) {
 	target := current.search.target
 	if target.IsExempt && s.hasUnneededEnd(current) {
 		target.id, target.IsExempt = current.LastID(), false
+		if _, isAsked := s.exemptions[target.id]; !isAsked && len(s.refusedEnds) < maxCandidateCount {
+			s.refusedEnds = append(s.refusedEnds, target)
+		}
 	}
-	return target
+	s.recordRefusal(target)
 }
 
 // recordRefusal takes a creator's refused blocks oldest first, and selects those at doubling distances and the last.
@@ -80,6 +86,9 @@ func (s *search) selectCandidates() {
 		for _, sample := range current.samples {
 			s.addCandidate(sample)
 		}
+	}
+	for _, end := range s.refusedEnds {
+		s.addCandidate(end)
 	}
 }
 

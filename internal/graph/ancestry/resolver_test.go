@@ -68,11 +68,18 @@ func (f *fixture) forkAtSource(rangeCount int) block.ID {
 }
 
 func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, err error) {
-	resolver := ancestry.NewResolver(ancestry.Options{
+	return f.runResolver(ancestry.NewResolver(f.getOptions(), ranges, func(int) bool { return true }))
+}
+
+func (f *fixture) getOptions() ancestry.Options {
+	return ancestry.Options{
 		View: countingView{f.Store.Committed(), &f.lookupCount}, Source: f.GetID(f.sourceIndex),
 		MaxGroupBytes:   f.maxGroupBytes,
 		VerifySignature: func(*block.HashedRange) bool { return f.areSignaturesValid },
-	}, ranges, func(int) bool { return true })
+	}
+}
+
+func (f *fixture) runResolver(resolver *ancestry.Resolver) (isComplete bool, err error) {
 	for err == nil {
 		plan, startCount := f.NewPlan(), f.lookupCount
 		step := testnetwork.Must(resolver.Advance(plan))
@@ -346,6 +353,20 @@ func TestForksThatEndAfterTheNeededBlocksAreExemptIfThePeersHoldTheirEnds(t *tes
 	f.source.StorePack(signed)
 	f.isHeldByPeers = func(block.ID) bool { return true }
 	f.expectResolution(true, signed)
+}
+
+func TestForkedEndsThatThePeersHoldTakeFewQuestionsAndNoneOfASponsorsBranches(t *testing.T) {
+	const count, maxQuestionCount = 600, 6
+	f := newFixture(t)
+	f.extendWithForkedEnds(count)
+	f.isHeldByPeers = func(block.ID) bool { return true }
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, f.offender.Head()))
+	if f.questionCount > maxQuestionCount {
+		t.Errorf("%d ends take %d questions, expected at most %d", count, f.questionCount, maxQuestionCount)
+	}
+	if paidCount := f.GetUsage(testquota.Honest).SponsoredBranchCount; paidCount > 1 {
+		t.Errorf("the sponsor has paid for %d branches, expected at most 1", paidCount)
+	}
 }
 
 // countingView counts the lookups in the store.

@@ -58,6 +58,7 @@ type search struct {
 	oversized           []need
 	isCheckpointRefused bool
 	refusals            []refusal
+	refusedEnds         []need
 	candidates          []Candidate
 	err                 error
 }
@@ -71,13 +72,13 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 		}
 		return s
 	}
+	s.visitOfferedHeads()
 	// A creator's later ranges depend on the refused one, and trying each would take quadratic time.
 	isRefused := map[block.MemberID]bool{}
 	for _, packed := range r.packed {
 		switch {
 		case packed.isStored:
-		// Each further root could plan the same dependencies again.
-		case s.isFull || s.err != nil || s.hasReachedLookupLimit() || s.rolledBackCount >= maxLookupCount:
+		case s.isOver():
 			return s
 		case isRefused[packed.Creator]:
 			s.recordRefusal(need{id: packed.LastID()})
@@ -88,6 +89,26 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 		}
 	}
 	return s
+}
+
+// isOver reports that the search visits no further root. Each could plan the same dependencies again.
+func (s *search) isOver() bool {
+	return s.isFull || s.err != nil || s.hasReachedLookupLimit() || s.rolledBackCount >= maxLookupCount
+}
+
+// visitOfferedHeads asks the peers about each refused head, since one being held says nothing about another.
+func (s *search) visitOfferedHeads() {
+	s.offered = slices.DeleteFunc(s.offered, func(head block.ID) bool {
+		if s.isOver() {
+			return false
+		}
+		root := need{head, quota.Sponsorship{IsOffered: true}}
+		result := s.visitRoot(root)
+		if result == refused {
+			s.addCandidate(root)
+		}
+		return result == ready
+	})
 }
 
 func (s *search) lookUp(id block.ID) (isHeld bool) {
@@ -124,7 +145,8 @@ func (s *search) isEntryHeld(found *entry, id block.ID) bool {
 func (s *search) visitRoot(root need) outcome {
 	result, _, _ := s.visitBlock(root)
 	// The own chain would have to sponsor a fork that is stored without the block that needs it.
-	if result != ready && !s.isFull && s.rollBack != nil {
+	// An offered past is stored as far as it is paid, since it can exceed what an account holds at once.
+	if result != ready && !s.isFull && s.rollBack != nil && !root.IsOffered {
 		s.rollBack()
 		if result == waiting {
 			s.rolledBackCount += len(s.rootEntries)
@@ -132,8 +154,11 @@ func (s *search) visitRoot(root need) outcome {
 	}
 	s.rollBack, s.rootEntries = nil, s.rootEntries[:0]
 	s.isFull = s.isFull || len(s.batch) >= maxBatchRangeCount
-	for _, retried := range s.refusedEntries {
-		retried.search = searchState{}
+	// All offered heads have the same payer, so none retries what another was refused.
+	if !root.IsOffered {
+		for _, retried := range s.refusedEntries {
+			retried.search = searchState{}
+		}
 	}
 	s.refusedEntries = s.refusedEntries[:0]
 	return result
@@ -218,8 +243,11 @@ func (s *search) visitDependencies(current *entry) {
 			break
 		}
 		if next.sequence > state.target.id.Sequence && !isPastTarget {
-			sponsorship = s.deriveSponsorship(current, quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}})
-			isPastTarget = true
+			ofEnd := quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}}
+			if sponsorship.IsOffered {
+				ofEnd = quota.Sponsorship{IsOffered: true}
+			}
+			sponsorship, isPastTarget = s.deriveSponsorship(current, ofEnd), true
 		}
 		target := need{next.id, sponsorship}
 		target.IsExempt = target.IsExempt || next.sequence <= current.exemptSequence
@@ -265,7 +293,7 @@ func (s *search) planComponent(component []*entry) {
 	if result == refused {
 		s.refusedEntries = append(s.refusedEntries, component...)
 		for _, member := range slices.Backward(component) {
-			s.recordRefusal(s.selectRefusedBlock(member))
+			s.recordRefusedRange(member)
 		}
 	}
 }
@@ -292,6 +320,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
 		sponsorships[index].HasUnneededEnd = s.hasUnneededEnd(member)
+		sponsorships[index].HasExemptEnd = member.search.target.id.Sequence < member.Last() && !s.hasUnneededEnd(member)
 		sponsorships[index].Source = s.options.Source
 		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
 		byteCount += member.EncodedSize()

@@ -19,12 +19,17 @@ type Sponsorship struct {
 	// HasUnneededEnd means that the range continues past the needed block, to one that no quorum is known to hold.
 	// Off the main branch it is then not exempt: each block of an exempt chain could bring a fork for free.
 	HasUnneededEnd bool
+	// HasExemptEnd means that the range continues past the needed block, to one that a quorum holds.
+	HasExemptEnd bool
 	// Source is the member that has sent the range.
 	Source block.MemberID
 	// IsFromCreator means that the range's creator has sent it. The creator chooses where its ranges begin and end, and
 	// so could make a sponsor pay for any number of branches and signatures. Such a range is sponsored only on the main
 	// branch of an unbarred creator, and within memberState.overhead.
 	IsFromCreator bool
+	// IsOffered means that the range is in the past of a head that Source withholds. A barred creator's account then
+	// pays for it, and no sponsor.
+	IsOffered bool
 }
 
 // countBranch returns one branch of creator, which is indirect if a third member is between it and payer.
@@ -89,6 +94,9 @@ func (p *Plan) IsWithinStanding(signed *block.HashedRange) bool {
 // MayAdmit reports whether a block of creator that is still missing is worth requesting.
 func (p *Plan) MayAdmit(creator block.MemberID, sponsorship Sponsorship) bool {
 	current := p.ledger.members[creator]
+	if p.isPaidAsOffer(current, sponsorship) {
+		return sponsorship.IsExempt || current.hasBalance(p.entries[creator].accountBytes+current.getBranchCost())
+	}
 	if current == nil || current.isBarred() && !p.hasUnbarredSponsor(creator, sponsorship) {
 		return false
 	}
@@ -154,6 +162,9 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	if creator == nil {
 		return false
 	}
+	if p.isPaidAsOffer(creator, sponsorship) {
+		return p.addOfferedRange(creator, signed, sponsorship)
+	}
 	entry := p.getEntry(creator.id)
 	isMain, isOwn := extends(signed, entry.head), creator.id == p.ledger.options.Self
 	var overheadCost float64
@@ -175,7 +186,7 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	}
 
 	branchPayer, end := payer, p.describeRelayedEnd(signed, isMain, sponsorship, payer)
-	if end != nil && !end.isSponsoredByRelay {
+	if end != nil && !end.isSponsoredByRelay && !end.isExempt {
 		if payer = p.findRelayPayer(creator.id, sponsorship, payer); payer == nil {
 			return false
 		}

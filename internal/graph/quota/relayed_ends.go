@@ -20,8 +20,10 @@ type relayedEnd struct {
 	relay block.MemberID
 	// isSponsoredByRelay means that the relay has paid for the range as its direct sponsor.
 	isSponsoredByRelay bool
-	first              uint64
-	hashes             []block.Hash
+	// isExempt means that a quorum of peers holds the end, so that nobody pays for its branch.
+	isExempt bool
+	first    uint64
+	hashes   []block.Hash
 }
 
 // compare reports whether signed continues after a block of the range, and whether that is its last.
@@ -35,14 +37,16 @@ func (e *relayedEnd) compare(signed *block.HashedRange) (isContinued, isExtended
 
 // chargeBranch debits the branch that has left the range to the relay's entry.
 func (e *relayedEnd) chargeBranch(payment *planEntry) {
-	if e.isSponsoredByRelay {
+	switch {
+	case e.isExempt:
+	case e.isSponsoredByRelay:
 		payment.branchCounts.Direct++
-	} else {
+	default:
 		payment.relayedBranchCount++
 	}
 }
 
-// describeRelayedEnd returns nil unless another organization has sent a fork's range with an unneeded end.
+// describeRelayedEnd returns nil unless another organization has sent a fork's range that continues past the needed block.
 // The own chain's past is stored at any cost.
 func (p *Plan) describeRelayedEnd(
 	signed *block.HashedRange,
@@ -51,9 +55,12 @@ func (p *Plan) describeRelayedEnd(
 	payer *memberState,
 ) *relayedEnd {
 	self, relay := p.ledger.options.Self, sponsorship.Source
-	if isMain || !sponsorship.HasUnneededEnd || relay == self || !p.IsKnown(relay) ||
+	if isMain || !sponsorship.HasUnneededEnd && !sponsorship.HasExemptEnd || relay == self || !p.IsKnown(relay) ||
 		slices.Contains(sponsorship.Sponsors, self) {
 		return nil
+	}
+	if sponsorship.HasExemptEnd {
+		return &relayedEnd{relay: relay, isExempt: true, first: signed.First, hashes: signed.Hashes}
 	}
 	isNearest := payer.id == relay && sponsorship.countBranch(signed.Creator, relay).Direct > 0
 	return &relayedEnd{relay: relay, isSponsoredByRelay: isNearest, first: signed.First, hashes: signed.Hashes}

@@ -111,6 +111,7 @@ type Replica struct {
 	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests
+	offerTakenAt   time.Time
 
 	peerReplayer, siblingReplayer replayer
 

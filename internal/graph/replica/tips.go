@@ -73,10 +73,18 @@ func (s *tipSelector) setBarred(rules barredTipRules) {
 	s.barred.barredTipRules, s.barred.digest = rules, block.Hash{}
 }
 
-func (s *tipSelector) countWithheldHeads() int {
+// listWithheldHeads returns a list that the caller must not modify.
+func (s *tipSelector) listWithheldHeads() []block.ID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.barred.withheldCount
+	return s.barred.withheld
+}
+
+// countFrontierHeads returns the size of the frontier when the barred members' blocks last changed.
+func (s *tipSelector) countFrontierHeads() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.barred.frontierHeadCount
 }
 
 func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberID) {
