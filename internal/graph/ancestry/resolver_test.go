@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/ancestry"
@@ -310,6 +311,33 @@ func TestRelayThatSponsorsForkedEndsDeliversThemAtItsOwnCost(t *testing.T) {
 	if honest.SponsoredBranchCount > 1 || honest.SponsoredBytes > relay.SponsoredBytes/10 {
 		t.Errorf("the sponsor has used %+v and the relay %+v, expected the relay to pay", honest, relay)
 	}
+}
+
+// The relay has taken the ranges from an accomplice, and its own blocks have them in their past.
+func TestRelayRecoversFromTheForkedEndsThatItHasDelivered(t *testing.T) {
+	const maxRelayedCount = quota.MaxSponsoredBranchCount - quota.MaxDirectBranchCount
+	f := newFixture(t)
+	honest, relay := f.NewChain(testquota.Honest), f.NewChain(f.sourceIndex)
+	signNextBlocks := func(endCount int) (reference, tip *block.HashedRange) {
+		f.extendWithForkedEnds(endCount)
+		reference = honest.Extend(1, f.offender.Head())
+		tip = relay.Extend(1, reference.LastID())
+		f.source.StorePack(reference, tip)
+		return reference, tip
+	}
+	_, tip := signNextBlocks(maxRelayedCount)
+	f.expectResolution(true, tip)
+	_, tip = signNextBlocks(50)
+	f.expectResolution(false, tip)
+	f.SetFrontierHeadCount(wire.MaxFrontierHeadCount)
+	f.AdvanceTime(24 * time.Hour)
+	f.expectResolution(false, tip)
+	f.SetFrontierHeadCount(0)
+	f.AdvanceTime(7 * time.Hour)
+	f.expectResolution(true, tip)
+	f.AdvanceTime(4 * 24 * time.Hour)
+	reference, _ := signNextBlocks(2)
+	f.expectResolution(true, reference)
 }
 
 func TestReferencesIntoTheRangesOfOneForkCostItsRelayNothing(t *testing.T) {

@@ -47,9 +47,9 @@ type memberState struct {
 	// sends. It is kept in memory only.
 	overhead bucket
 	// relayedEnds are ranges of the member's forks, and relayedBranchCount counts the branches that the ranges which it
-	// has relayed have caused. Both are kept in memory only.
+	// has relayed have caused, less the refill. Both are kept in memory only.
 	relayedEnds        []*relayedEnd
-	relayedBranchCount int
+	relayedBranchCount float64
 	// chargedBranchCount of the member's fork branches are debited from its account, or were stored before it was barred.
 	chargedBranchCount int
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.

@@ -187,6 +187,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 		}
 		current.account.refill(seconds)
 		current.overhead.refill(seconds)
+		l.refillRelayedBranches(current, seconds)
 		l.trackHistory(current, isRecovered)
 		if current.isExhausted {
 			l.updateLimit(current)

@@ -55,7 +55,7 @@ type planEntry struct {
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
 	relayedEnds                  []*relayedEnd
-	relayedBranchCount           int
+	relayedBranchCount           float64
 	overheadBytes                float64
 	branchCounts                 blockstore.BranchCounts
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -14,6 +15,17 @@ import (
 // maxUnsignedEndCount is how many such branches a neighbor may cause without being a sponsor itself. Those at an
 // organization's three nodes fit into the branches that its tips leave unused.
 const maxUnsignedEndCount = int((1-ownBranchShare)*MaxDirectBranchCount) / network.NodeCount
+
+// relayedBranchesPerSecond refills a neighbor's count, since an honest one passes on what accomplices have sent it. What
+// one accomplice adds to an organization's three nodes is a sixth of what the default quota pays for in offers.
+const relayedBranchesPerSecond = float64(MaxDirectBranchCount) / (24 * 60 * 60)
+
+// refillRelayedBranches pauses while the frontier is full: no block may ever point to those branches.
+func (l *Ledger) refillRelayedBranches(relay *memberState, seconds float64) {
+	if !l.isFrontierFull {
+		relay.relayedBranchCount = max(relay.relayedBranchCount-seconds*relayedBranchesPerSecond, 0)
+	}
+}
 
 // relayedEnd is the last range of a fork branch, whose end no sponsor has needed.
 type relayedEnd struct {
@@ -71,7 +83,7 @@ func (p *Plan) describeRelayedEnd(
 func (p *Plan) findRelayPayer(creator block.MemberID, sponsorship Sponsorship, payer *memberState) *memberState {
 	relay := p.ledger.members[sponsorship.Source]
 	planned := p.entries[relay.id]
-	switch count := relay.relayedBranchCount + planned.relayedBranchCount; {
+	switch count := int(math.Ceil(relay.relayedBranchCount + planned.relayedBranchCount)); {
 	case count < maxUnsignedEndCount:
 		return payer
 	case relay.id != creator && slices.Contains(sponsorship.Sponsors, relay.id) &&
