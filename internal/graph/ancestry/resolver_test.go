@@ -245,6 +245,36 @@ func TestCreatorThatSplitsItsRangesCostsAllSponsorsAboutHalfABase(t *testing.T) 
 	}
 }
 
+func TestCreatorThatSplitsItsRangesGainsNothingFromARestartOrASibling(t *testing.T) {
+	for _, isRestart := range []bool{true, false} {
+		f := newFixture(t)
+		f.sourceIndex = testquota.Offender
+		var ranges []*block.HashedRange
+		for range rangesPerBase * 255 / 4 {
+			ranges = append(ranges, f.offender.Extend(1))
+			f.source.StorePack(ranges[len(ranges)-1])
+		}
+		reference := f.pointAtSource(testquota.Honest, f.offender.Head())
+		f.expectResolution(false, reference)
+		headSequence := f.Store.Committed().Head(f.GetID(testquota.Offender)).Sequence
+		if isRestart {
+			f.AdvanceTime(0)
+			f.ReopenLedger()
+		} else {
+			balances := f.GetBalances()
+			f.Node = newFixture(t).Node
+			for _, signed := range ranges[:headSequence-2] {
+				f.StorePack(signed)
+			}
+			f.MergeBalances(balances)
+		}
+		testnetwork.Must(f.resolvePack(reference))
+		if count := f.Store.Committed().Head(f.GetID(testquota.Offender)).Sequence - headSequence; count > 0 {
+			t.Errorf("with a restart %t, %d more ranges are sponsored, expected none", isRestart, count)
+		}
+	}
+}
+
 // extendWithForkedEnds stores at the source count blocks of the offender, each in a range that ends in a fork.
 func (f *fixture) extendWithForkedEnds(count int) (blocks []block.ID) {
 	for range count {

@@ -44,7 +44,7 @@ type memberState struct {
 	account, allowance            bucket
 	branchCounts, maxBranchCounts blockstore.BranchCounts
 	// overhead limits what all sponsors together pay for the signatures and keys of ranges that the member itself
-	// sends. It is kept in memory only.
+	// sends.
 	overhead bucket
 	// relayedEnds are ranges of the member's forks, and relayedBranchCount counts the branches that the ranges which it
 	// has relayed have caused, less the refill. Both are kept in memory only.

@@ -39,6 +39,7 @@ const (
 	directBranchIndex
 	indirectBranchIndex
 	ownSequenceIndex // ownState.chargedSequence, for the own member
+	overheadIndex
 	savedValueCount
 )
 
@@ -59,6 +60,7 @@ func (f *balanceFile) restoreMember(id block.MemberID) *memberState {
 		id:           id,
 		account:      bucket{usedBytes: float64(saved[accountIndex])},
 		allowance:    bucket{usedBytes: float64(saved[allowanceIndex])},
+		overhead:     bucket{usedBytes: float64(saved[overheadIndex])},
 		branchCounts: saved.getBranchCounts(),
 	}
 }
@@ -67,7 +69,8 @@ func (f *balanceFile) isOutdated(current *memberState) bool {
 	saved, maxDifference := f.saved[current.id], maxUnsavedShare*current.account.capacity
 	return saved.getBranchCounts() != current.branchCounts ||
 		math.Abs(float64(saved[accountIndex])-current.account.usedBytes) > maxDifference ||
-		math.Abs(float64(saved[allowanceIndex])-current.allowance.usedBytes) > maxDifference
+		math.Abs(float64(saved[allowanceIndex])-current.allowance.usedBytes) > maxDifference ||
+		math.Abs(float64(saved[overheadIndex])-current.overhead.usedBytes) > maxDifference
 }
 
 func (l *Ledger) getPath() string { return filepath.Join(l.options.Directory, FileName) }
@@ -111,6 +114,7 @@ func (l *Ledger) saveIfOutdated() {
 			uint64(current.account.usedBytes), uint64(current.allowance.usedBytes),
 			current.branchCounts.Direct, current.branchCounts.Indirect,
 		}
+		saved[overheadIndex] = uint64(current.overhead.usedBytes)
 		if current.id == l.options.Self {
 			saved[ownSequenceIndex] = l.own.chargedSequence
 		}

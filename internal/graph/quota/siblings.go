@@ -20,10 +20,11 @@ func (l *Ledger) GetBalances() *wire.Balances {
 			balances.OwnUsedBytes = uint64(current.account.usedBytes)
 		}
 		usedBytes, counts := uint64(current.allowance.usedBytes), current.branchCounts
-		if usedBytes > 0 || counts != (blockstore.BranchCounts{}) {
+		overheadBytes := uint64(current.overhead.usedBytes)
+		if usedBytes > 0 || overheadBytes > 0 || counts != (blockstore.BranchCounts{}) {
 			balances.Allowances = append(balances.Allowances, wire.Allowance{
 				Sponsor: current.id, Sequence: l.options.View.Head(current.id).Sequence,
-				UsedBytes: usedBytes, DirectCount: counts.Direct, IndirectCount: counts.Indirect,
+				UsedBytes: usedBytes, DirectCount: counts.Direct, IndirectCount: counts.Indirect, OverheadBytes: overheadBytes,
 			})
 		}
 	}
@@ -43,7 +44,8 @@ func (l *Ledger) IsOwnAccountInUse() bool {
 // refilled further. So all three follow the leader's, also after a downtime or without links to peers.
 //
 // It also raises the use of each allowance to the sibling's. A node stores whatever a sibling holds without seeing
-// who sponsors it, so a sponsor could otherwise spend its allowance at each node in turn.
+// who sponsors it, so a sponsor could otherwise spend its allowance at each node in turn. The same holds for the
+// overhead of a creator.
 func (l *Ledger) MergeBalances(balances *wire.Balances) {
 	l.own.siblingSharedSequence = max(l.own.siblingSharedSequence, balances.SharedOwnSequence)
 	l.mergeOwnAccount(balances.OwnSequence, float64(balances.OwnUsedBytes))
@@ -79,6 +81,7 @@ func (l *Ledger) adoptSiblingAllowance(sponsor *memberState, storedSequence uint
 		return
 	}
 	sponsor.siblingAllowance = nil
+	sponsor.overhead.usedBytes = max(sponsor.overhead.usedBytes, float64(reported.OverheadBytes))
 	byteCount := max(float64(reported.UsedBytes)-sponsor.allowance.usedBytes, 0)
 	counts := blockstore.BranchCounts{
 		Direct:   reported.DirectCount - min(reported.DirectCount, sponsor.branchCounts.Direct),

@@ -177,6 +177,7 @@ func (m *Balances) code(c *codec) {
 		c.CodeInteger(&entry.UsedBytes)
 		c.CodeInteger(&entry.DirectCount)
 		c.CodeInteger(&entry.IndirectCount)
+		c.CodeInteger(&entry.OverheadBytes)
 	})
 }
 

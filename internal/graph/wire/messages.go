@@ -91,6 +91,8 @@ type Allowance struct {
 	Sequence, UsedBytes uint64
 	// DirectCount and IndirectCount are fork branches.
 	DirectCount, IndirectCount uint64
+	// OverheadBytes is what other members have paid for the signatures and keys of those blocks.
+	OverheadBytes uint64
 }
 
 // Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.

@@ -37,7 +37,7 @@ func listSampleMessages() []Message {
 		&Report{HasPeers: true},
 		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},
 		&State{IsFetchingBacklog: true, IsTransferring: true},
-		&Balances{OwnSequence: 9, OwnUsedBytes: 1 << 33, Allowances: []Allowance{{member, 7, 500, 2, 1}}},
+		&Balances{OwnSequence: 9, OwnUsedBytes: 1 << 33, Allowances: []Allowance{{member, 7, 500, 2, 1, 90}}},
 		&Subscribe{Creator: 3, After: 99},
 		&Unsubscribe{Creator: 3},
 		&Range{Range: signed},
