@@ -17,4 +17,4 @@ Three runs each:
 **Test.** ancestry `TestEachPointerIsLookedUpOnceAndInBoundedSteps`.
 
 **Not fixed.** A block whose own past is 19 MB of forks still waits for their transfer, in replies of 512 KiB. P2 forbids exposing it earlier, and P3's 10 s
-hold for it. A past of a whole allowance, 32 GiB, exceeds what a link carries in 10 s, whatever the rules.
+hold for it. A past of a whole allowance, 32 GiB, exceeds what a link carries in 10 s, whatever the rules. `testdata/known-issues/honest_block_waits_for_long_fork.py` counts the round trips.

@@ -10,6 +10,6 @@ bring three quotas of a forker. The allowance is four, for overdrafts ([bug 68](
 
 **Fixed parts.** Two ways past the bound are closed: [bug 310](310-gate-overdraws-account.md) and [bug 311](311-exemption-covers-forked-ends.md).
 
-**Test.** None is expected to fail, since the stated bound holds: simulator `TestImportedForksAreChargedToTheImporter`.
+**Test.** The stated bound holds: simulator `TestImportedForksAreChargedToTheImporter`. `testdata/known-issues/coalition_exceeds_its_quotas.py` shows that it exceeds both members' quotas.
 
 **Way around.** A smaller quota in the genesis, and the revocation of the importer.

@@ -17,7 +17,7 @@ causally closed, and is confirmed by hash like any other response. Three alterna
 | `6a84a40` | **529**, 467, 493 | 1,838, 380, 876 | 628, 734, 734 |
 
 **Tests.** apiserver `TestCreatorWithoutASecondHolderDelaysNoOtherInAFrontierWatch` and `TestFrontierWatchSendsNoSharedHeadWithoutASecondHolder`; replica
-`TestSharedHeadsEndAtTheLastBlockThatASiblingHolds`. CI times no speed, so only the workload shows the rest.
+`TestSharedHeadsEndAtTheLastBlockThatASiblingHolds`. `testdata/known-issues/flood_delays_honest_blocks.py` shows the rest in simulated time, with a slow line in place of a busy CPU.
 
 **Rejected.** Sending only the confirmed heads: a listed block could then point past another creator's listed head.
 

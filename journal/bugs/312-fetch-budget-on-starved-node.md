@@ -6,7 +6,8 @@
   s.
 - **Cause.** The budget measures elapsed time, which includes the time in which the process does not run. A long walk stores
   nothing, and so earns no refund, until it reaches the fork's start. It then gets a fifth of the loop's time.
-- **Fix.** Not attempted. It would take a price per unit of work in place of the clock.
-- **Test.** None; it needs a machine that is overloaded several times.
-- **Failed attempts.** None.
+- **Fix.** None.
+- **Test.** `testdata/known-issues/starved_node_throttles_honest_fetch.py`, on a clock that jumps during the walk.
+- **Failed attempts.** On paper: a price per unit of work, or the thread's CPU time, in place of the clock. A fifth of the elapsed time in such units is all that a process gets at a
+  fivefold overload. An honest walk and an endless one look alike until they end, so one dishonest member could then take a starved node's whole loop.
 - **Cost.** None.

@@ -38,3 +38,40 @@ func TestAccompliceCannotSpendAnHonestMembersBranches(t *testing.T) {
 		}
 	}
 }
+
+// A reply has about 512 KiB, and the next request follows it.
+func TestRoundTripsDoNotGrowWithTheForksInAnHonestBlocksPast(t *testing.T) {
+	skipKnownIssue(t)
+	countRequests := func(rangeCount int) int {
+		f := newFixture(t)
+		f.maxGroupBytes = 4 << 20
+		f.expectResolution(true, f.pointAtSource(testquota.Honest, f.forkAtSource(rangeCount)))
+		return f.requestCount
+	}
+	if short, long := countRequests(rangesPerBase), countRequests(7*rangesPerBase/2); long > short+2 {
+		t.Errorf("a past of one base takes %d round trips, and one of 3.5 takes %d, expected at most 2 more", short, long)
+	}
+}
+
+func TestForkerAndImporterCostAtMostTheirTwoQuotas(t *testing.T) {
+	skipKnownIssue(t)
+	f := newFixture(t)
+	testnetwork.Must(f.resolvePack(f.pointAtSource(testquota.Importer, f.forkAtSource(7*rangesPerBase/2))))
+	if byteCount := f.GetUsage(testquota.Importer).SponsoredBytes; byteCount > 2*testquota.BaseBytes {
+		t.Errorf("the node stores %d bytes of forks, expected at most %d", byteCount, 2*testquota.BaseBytes)
+	}
+}
+
+// The creator has published each block by itself. Its witness's allowance would pay for all of them.
+func TestSparseBacklogFromItsOwnCreatorArrivesAtOnce(t *testing.T) {
+	skipKnownIssue(t)
+	f := newFixture(t)
+	f.sourceIndex = testquota.Offender
+	for range rangesPerBase * 255 / 4 {
+		f.source.StorePack(f.offender.Extend(1))
+	}
+	if !testnetwork.Must(f.resolvePack(f.pointAtSource(testquota.Honest, f.offender.Head()))) {
+		t.Errorf("the backlog is deferred after %d of %d blocks",
+			f.Store.Committed().Head(f.offender.Head().Creator).Sequence, f.offender.Head().Sequence)
+	}
+}

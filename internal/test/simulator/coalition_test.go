@@ -282,3 +282,30 @@ func TestSiblingsBlockIsTakenWhileItsCreatorIsExhausted(t *testing.T) {
 		t.Errorf("%v has refilled the account of %v, expected it to be exhausted", sibling, flooder)
 	}
 }
+
+// The flood is within its quota, and faster than one honest organization's line. testdata/known-issues runs this test.
+func TestReferenceToAFloodDelaysNoLaterHonestBlock(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	const maxLatency = 500 * time.Millisecond
+	measureLatency := func(isFlooding bool) time.Duration {
+		s := startScenario(t, Config{OrganizationCount: 4, Dishonest: []int{3}, Edges: [][2]int{{0, 1}, {1, 2}, {0, 3}}})
+		honest, flooder := s.Organizations[0], s.Organizations[3]
+		s.mesh.AddLine(s.Organizations[2].ID, 8<<20)
+		flooder.appendAndWait(2)
+		flooder.StopSequencing()
+		honest.measureVisibility()
+		s.Clock.RunFor(2 * time.Second)
+		if isFlooding {
+			flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(1000, 500*time.Millisecond) })
+		}
+		s.Clock.RunFor(500 * time.Millisecond)
+		honest.appendReference(honest.Nodes[0].Core().Store.Durable().Head(flooder.ID))
+		return honest.measureVisibility()
+	}
+	expectAtMost(t, "honest visibility without a flood", measureLatency(false), maxLatency)
+	if latency := measureLatency(true); latency > maxLatency {
+		t.Errorf("an honest block takes %v beside the flood, expected at most %v", latency, maxLatency)
+	}
+}
