@@ -155,6 +155,26 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 	}
 }
 
+func TestSubmissionOfAnEndpointUpdateWithoutEffectIsRefused(t *testing.T) {
+	member := network.Members[0]
+	first := moveMember(network.Roster, member.ID, member.RootKey, "first")
+	moved := must(network.Roster.Merge(first))
+	for _, members := range []*roster.Roster{network.Roster, moved} { // A repeated submission succeeds too.
+		if err := members.CheckSubmission(first); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, later := range [][]byte{
+		moveMember(moved, member.ID, member.RootKey, "second"),
+		replaceRootKey(moved, member.ID, network.DeriveKey("new root"), "restored"),
+	} {
+		err := must(moved.Apply(later)).CheckSubmission(first)
+		if err == nil || !strings.Contains(err.Error(), "without effect") {
+			t.Errorf("error is %v, expected an update without effect", err)
+		}
+	}
+}
+
 func TestReplacedRootKeyKeepsOnlyItsCredentials(t *testing.T) {
 	member, newRoot := network.Members[0], network.DeriveKey("new root")
 	newCredential := must(block.SignCredential(newRoot, network.ID, member.ID, member.Credential.Key, 1))

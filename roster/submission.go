@@ -23,6 +23,10 @@ func (r *Roster) CheckSubmission(update []byte) error {
 	if err != nil {
 		return err
 	}
+	if moved := amendment.UpdateEndpoints; moved != nil && !merged.hasEndpoints(moved) {
+		return fmt.Errorf("update %s would be without effect, since a later one or a new root key has replaced it; "+
+			"propose it again from the current roster", amendment.Hash())
+	}
 	if held := merged.findAmendment(amendment.Hash()); held != nil {
 		amendment = held.Amendment // It also has the signatures of earlier copies.
 	}
@@ -37,6 +41,11 @@ func (r *Roster) CheckSubmission(update []byte) error {
 		return ErrVotesPending
 	}
 	return nil
+}
+
+func (r *Roster) hasEndpoints(moved *EndpointUpdate) bool {
+	member, ok := r.Member(moved.Member)
+	return ok && slices.Equal(member.Endpoints, moved.Endpoints)
 }
 
 func (r *Roster) checkFollows(amendment *Amendment) error {
