@@ -228,6 +228,22 @@ func TestBacklogFromItsOwnCreatorIsSponsoredUpToTheAllowance(t *testing.T) {
 	}
 }
 
+// An account stays exhausted until it has refilled for 5 s.
+func TestSponsorPaysNothingThatAnExhaustedAccountIsDebitedFor(t *testing.T) {
+	f := newFixture(t)
+	for !f.GetUsage(testquota.Offender).IsExhausted {
+		f.StorePack(f.offender.Extend(255))
+	}
+	f.AdvanceTime(3 * time.Second)
+	usedBytes := f.GetUsage(testquota.Offender).UsedBytes
+	next := f.offender.Extend(255)
+	f.expectResolution(true, next, f.NewChain(testquota.Honest).Extend(1, next.LastID()))
+	creator, sponsor := f.GetUsage(testquota.Offender), f.GetUsage(testquota.Honest)
+	if !creator.IsExhausted || creator.UsedBytes <= usedBytes || sponsor.SponsoredBytes > 0 {
+		t.Errorf("the creator has used %+v and the sponsor %+v, expected only the exhausted account to pay", creator, sponsor)
+	}
+}
+
 // Ranges of one block make a chain that costs about one base cost nine.
 func TestCreatorThatSplitsItsRangesCostsAllSponsorsAboutHalfABase(t *testing.T) {
 	f := newFixture(t)

@@ -178,10 +178,15 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 		return false
 	}
 	var payer *memberState
-	if !isMain || !isOwn && !creator.hasBalance(entry.accountBytes+creator.computeKeyCost(len(signed.Credentials))) {
+	plannedBytes := entry.accountBytes + creator.computeKeyCost(len(signed.Credentials))
+	if !isMain || !isOwn && !creator.hasBalance(plannedBytes) {
 		payer = p.findPayer(creator.id, sponsorship)
 		if payer == nil && (!sponsorship.IsExempt || sponsorship.HasUnneededEnd && !isMain) {
 			return false
+		}
+		// Ledger.Charge debits an exhausted account that has begun to refill, so the sponsor would pay a second time.
+		if isMain && creator.account.getBalance() > plannedBytes {
+			payer = nil
 		}
 	}
 
