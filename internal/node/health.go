@@ -84,7 +84,12 @@ func (n *node) checkReadiness() []check {
 	ownChain := opened.Sequencer.Status()
 	if ownChain.IsReadOnly {
 		// No node of a barred member will ever sign again, and a load balancer must let it read and erase its content.
-		return []check{{"storage", nil}, {"own_chain", nil}}
+		// It needs its siblings' blocks all the same, since operators replace the next node on this signal.
+		var graphErr error
+		if !opened.Replica.IsRecovered() {
+			graphErr = describeWait(cmp.Or(opened.Replica.Status().WaitingFor, "the blocks of its siblings"))
+		}
+		return []check{{"storage", nil}, {"graph", graphErr}, {"own_chain", nil}}
 	}
 	signingErr := opened.checkSigning()
 	if ownChain.Alarm != "" {

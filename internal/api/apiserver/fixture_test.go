@@ -165,11 +165,12 @@ type fakeSequencer struct {
 	// readError fails ReadContent and ReadHead.
 	readError error
 	// afterRead runs once ReadContent has delivered its record.
-	afterRead func()
+	afterRead  func()
+	isReadOnly bool
 }
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
-func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{} }
+func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{IsReadOnly: s.isReadOnly} }
 
 func (s *fakeSequencer) ReadHead(done func(block.ID, error)) {
 	done(block.ID{Sequence: s.recordCount.Load()}, s.readError)

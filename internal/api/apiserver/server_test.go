@@ -50,6 +50,19 @@ func TestBinaryUnaryResponseStatesItsLength(t *testing.T) {
 	}
 }
 
+func TestBarredNodeIsReadyOnlyWithItsSiblingsBlocks(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.isReadOnly = true
+	for _, isRecovering := range []bool{true, false} {
+		f.replica.isRecovering.Store(isRecovering)
+		if status := testnetwork.Must(
+			f.api.GetStatus(t.Context(), &lacev1.GetStatusRequest{}),
+		); status.GetReady() == isRecovering {
+			t.Errorf("ready is %t while recovering is %t", status.GetReady(), isRecovering)
+		}
+	}
+}
+
 func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	f.expose(f.chains[1].Extend(1))

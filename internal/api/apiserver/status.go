@@ -77,8 +77,8 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount
 	}
 	s.addHostStatus(response, &graph)
-	// As in /readyz, a barred member's node is ready once it serves what it still may.
-	response.Ready = response.GetReady() || own.IsReadOnly
+	// As in /readyz, a barred member's node is ready once it serves what it still may, and has its siblings' blocks.
+	response.Ready = response.GetReady() || own.IsReadOnly && s.Replica.IsRecovered()
 	return response, nil
 }
 

@@ -49,8 +49,13 @@ func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
 		return nil
 	})
 	// A load balancer must keep sending it the reads and erasures that it may still make.
-	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok own_chain")
+	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok graph\nok own_chain")
 	runLace(t, "--profile", revoked.Profile, "status", "--wait", "30s")
+	// A replaced node becomes ready too.
+	revoked.killNodes(0)
+	requireNoError(t, os.RemoveAll(revoked.Nodes[0].DataDirectory))
+	revoked.startNodes(0)
+	runLace(t, "--profile", revoked.Profile, "status", "--wait", "60s")
 
 	// The renewal of its certificates configures the revocation, and must pass the check.
 	configPath := revoked.Nodes[0].Config
