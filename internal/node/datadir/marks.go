@@ -13,6 +13,7 @@ import (
 const (
 	bootstrapName = "BOOTSTRAP"
 	restoredName  = "RESTORED"
+	suspendedName = "RESTORE_SUSPENDED"
 )
 
 // Unwitnessed is the file with the own ranges that a restore has left out of the graph. It goes with the marks.
@@ -52,12 +53,30 @@ func (m Marks) IsRestored() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// ClearMarks durably removes the marks of MarkBootstrap and MarkRestored, if there are any.
+// SuspendRestore durably replaces the other marks with one of a restore that no peer could confirm.
+func (m Marks) SuspendRestore() error {
+	if err := durable.ReplaceFile(m.FS, filepath.Join(m.Path, suspendedName), nil); err != nil {
+		return err
+	}
+	return m.removeFiles(Unwitnessed, bootstrapName, restoredName)
+}
+
+// IsRestoreSuspended reports whether the directory may have the mark of SuspendRestore.
+func (m Marks) IsRestoreSuspended() bool {
+	_, err := m.FS.Stat(filepath.Join(m.Path, suspendedName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ClearMarks durably removes all marks, if there is that of MarkBootstrap or MarkRestored.
 func (m Marks) ClearMarks() error {
 	if !m.IsBootstrap() && !m.IsRestored() {
 		return nil
 	}
-	for _, name := range []string{Unwitnessed, bootstrapName, restoredName} {
+	return m.removeFiles(Unwitnessed, suspendedName, bootstrapName, restoredName)
+}
+
+func (m Marks) removeFiles(names ...string) error {
+	for _, name := range names {
 		if err := m.FS.RemoveAll(filepath.Join(m.Path, name)); err != nil {
 			return err
 		}

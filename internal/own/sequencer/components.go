@@ -159,6 +159,7 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 		unknownPeerWait: options.UnknownPeerWait,
 		isBootstrap:     options.Bootstrap,
 	}
+	s.confirmer.isRestoreSuspended = options.Marks.IsRestoreSuspended()
 	s.confirmer.adopter = &adopter{
 		member:     options.Self.Member,
 		executor:   s.executor,

@@ -65,6 +65,8 @@ type confirmer struct {
 	// isRestored reports that this node or a sibling has learned of a restore since the last confirmation.
 	isRestored  bool
 	isBootstrap bool
+	// isRestoreSuspended is set from the confirmation of a barred member's restore until that of an unbarred one.
+	isRestoreSuspended bool
 	// previousHistory is the log's history at the node's start or at the last confirmation.
 	previousHistory uint64
 	waitingFor      string
@@ -99,7 +101,7 @@ func (c *confirmer) excludePeers(members []block.MemberID) {
 func (c *confirmer) getChainState() clusterwire.ChainState {
 	// The alarm lives in memory, so a sibling that restarts must establish the end of the chain again. An exclusion
 	// concerns only this node.
-	isEndKnown := c.isConfirmed && (c.alarm == "" || c.isExcluded)
+	isEndKnown := c.isConfirmed && !c.isRestoreSuspended && (c.alarm == "" || c.isExcluded)
 	return clusterwire.ChainState{
 		IsConfirmed: isEndKnown, IsRestored: c.isRestored && !c.isConfirmed,
 		IsEmpty: c.node.IsCaughtUp() && c.chain.Head().Sequence == 0,
@@ -206,6 +208,9 @@ func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
 }
 
 func (c *confirmer) confirm(sequence uint64) {
+	if c.isRestored && !c.isConfirmed {
+		c.isRestoreSuspended = c.isBarred()
+	}
 	c.isConfirmed, c.confirmedSequence = true, sequence
 	c.isOverridden, c.areSiblingsOverridden = false, false
 	c.previousHistory = c.node.History()
@@ -219,6 +224,9 @@ func (c *confirmer) tick() error {
 		c.logger.Error("signing has stopped", "reason", c.describeAlarm())
 	}
 	c.wasBarred = isBarred
+	if err := c.resumeRestore(); err != nil {
+		return err
+	}
 	c.tickHeldGraph()
 	if _, err := c.checkOwnBlocks(); err != nil {
 		return err
@@ -279,7 +287,7 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 	isEmpty := storeSequence == 0 && c.chain.Head().Sequence == 0
 	switch {
 	case c.isOverridden && c.isBarred():
-		return "" // No peer reports, and nothing is signed.
+		return "" // No peer reports, and nothing is signed before resumeRestore.
 	case c.isRestored && len(peers.missing) > 0:
 		// No general override applies: one silent peer with a later block is enough for a conviction.
 		return "these peers to report no later own block, because the own chain was restored: " +
@@ -342,7 +350,7 @@ func (c *confirmer) mayHaveUnknownPeers() bool {
 // describeWait says why the chain is unconfirmed, or returns "".
 func (c *confirmer) describeWait() string {
 	switch {
-	case c.isConfirmed:
+	case c.isConfirmed && (!c.isRestoreSuspended || c.isBarred()):
 		return ""
 	case c.waitingFor != "":
 		return c.waitingFor
@@ -352,7 +360,9 @@ func (c *confirmer) describeWait() string {
 }
 
 // maySign reports whether committed blocks may be signed.
-func (c *confirmer) maySign() bool { return c.isConfirmed && c.describeAlarm() == "" }
+func (c *confirmer) maySign() bool {
+	return c.isConfirmed && !c.isRestoreSuspended && c.describeAlarm() == ""
+}
 
 // mayExtendChain reports whether the leader may order a new block. While its store is ahead of its chain, that block
 // could take a published sequence.

@@ -10,6 +10,9 @@ import (
 // Marks keeps Options.IsRestored and Options.Bootstrap across restarts. Each change is durable when its method returns.
 type Marks interface {
 	MarkRestored() error
+	// SuspendRestore replaces the other marks, and IsRestoreSuspended reports that until ClearMarks.
+	SuspendRestore() error
+	IsRestoreSuspended() bool
 	ClearMarks() error
 }
 
@@ -40,11 +43,28 @@ func (c *confirmer) finishRestore() error {
 	if !c.isConfirmed || !c.node.IsRecovered() || !c.isRestored && !c.isBootstrap {
 		return nil
 	}
-	if err := c.marks.ClearMarks(); err != nil {
+	clearMarks := c.marks.ClearMarks
+	if c.isRestoreSuspended {
+		clearMarks = c.marks.SuspendRestore
+	}
+	if err := clearMarks(); err != nil {
 		return fmt.Errorf("clear the marks of the data directory: %w", err)
 	}
 	c.isRestored, c.isBootstrap = false, false
 	return nil
+}
+
+// resumeRestore waits for the peers once the member is no longer barred. Its restore has ended without their reports,
+// which sufficed only for reads and erasures.
+func (c *confirmer) resumeRestore() error {
+	if !c.isRestoreSuspended || c.isBarred() || c.isRestored && !c.isConfirmed {
+		return nil
+	}
+	// The ID must be new to the siblings, since one that is still barred would confirm the chain again.
+	const roundShift = 32
+	c.withdraw(c.processID ^ (c.round+1)<<roundShift)
+	c.isOverridden = false
+	return c.recordRestore()
 }
 
 func (c *confirmer) overrideSiblings() { c.areSiblingsOverridden = !c.isConfirmed }
