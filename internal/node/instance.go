@@ -144,8 +144,8 @@ func (i *instance) startTransport() error {
 		AuthenticateMember: func(certificate *x509.Certificate) (network.Peer, error) {
 			return pki.VerifyMembership(i.Replica.Roster(), certificate)
 		},
-		RefusalHandler: i.Sequencer.GetRefusalHandler(),
-		MeshHandler:    meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
+		RefusalHandler: i.Sequencer.GetRefusalHandler(), OnLaterCertificate: i.Sequencer.HandleLaterCertificate,
+		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
 		UnverifiedDocumentHandler: i.Replica.NewUnverifiedDocumentHandler(), Identify: pki.Identify,
 		MayAcceptUnverified: func() bool { return i.Sequencer.Status().IsRestored },
 		Counters:            &n.traffic, Logger: n.logger.With("component", "transport"),

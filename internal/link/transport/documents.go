@@ -36,6 +36,7 @@ type documentSchedule struct {
 
 type documentTarget struct {
 	address     string
+	isPeer      bool
 	maxInterval time.Duration
 	interval    time.Duration
 	dialAt      time.Time
@@ -58,7 +59,7 @@ func (t *Transport) SetDocumentTargets(targets []Target) {
 			state = &documentTarget{address: target.Address}
 			state.postpone(minDocumentInterval, time.Now())
 		}
-		state.maxInterval = maxDocumentInterval
+		state.isPeer, state.maxInterval = target.IsPeer, maxDocumentInterval
 		if target.IsPeer {
 			state.maxInterval = maxPeerDocumentInterval
 		}
@@ -79,10 +80,14 @@ func (t *Transport) dialDocumentTargets(now time.Time) {
 			target.postpone(minDocumentInterval, now)
 		} else if now.After(target.dialAt) {
 			target.postpone(min(2*target.interval, target.maxInterval), now)
+			isPeer := target.isPeer
 			t.goroutines.Go(func() {
 				// The failure of the mesh link, if there should be one, is logged already.
 				if l, err := t.dial(t.ctx, endpoint{Documents, peer}, target.address); err == nil {
 					t.runDocumentLink(l)
+					if isPeer {
+						t.queryCertificate(peer, target.address)
+					}
 				}
 			})
 		}

@@ -35,6 +35,9 @@ type handshake struct {
 	queriedBinding channelBinding
 	callbackFlags  byte
 
+	// reportedCertificate is the answer on the channel Certificates.
+	reportedCertificate []byte
+
 	// Set by verifyConnection.
 	endpoint endpoint
 	target   Target
@@ -79,10 +82,15 @@ func (t *Transport) establishLink(ctx context.Context, connection net.Conn, h *h
 	if err := h.exchangeHellos(ctx); err != nil {
 		return nil, fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
 	}
-	if h.endpoint.channel == Callback {
-		if err := h.exchangeCallback(); err != nil {
-			return nil, err
-		}
+	switch h.endpoint.channel {
+	case Callback:
+		err = h.exchangeCallback()
+	case Certificates:
+		err = h.exchangeCertificate()
+	default:
+	}
+	if err != nil {
+		return nil, err
 	}
 	if !isSameCertificate(h.certificate, t.options.Certificate()) {
 		return nil, errRenewed
@@ -139,7 +147,7 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if h.endpoint.channel == Callback && peer.Member == h.transport.options.Self.Member {
 		return nil
 	}
-	if err := h.checkListener(peer); err != nil || isForDocuments {
+	if err := h.checkListener(peer); err != nil || isForDocuments || h.endpoint.channel == Certificates {
 		return err
 	}
 	h.transport.mutex.Lock()

@@ -70,6 +70,8 @@ type Options struct {
 	// GetSiblingGeneration, unless it is nil, returns the latest certificate generation
 	// of a sibling that is known from before this Transport, or from the other sibling.
 	GetSiblingGeneration func(nodeIndex int) uint64
+	// OnLaterCertificate, unless it is nil, receives an authentic certificate of Self that has replaced the current one.
+	OnLaterCertificate func(generation uint64, encoding string)
 	// GenerationsPath, unless it is empty, is the file in FS that keeps the generations of other organizations' nodes.
 	GenerationsPath string
 	FS              vfs.FS
@@ -144,6 +146,8 @@ type Transport struct {
 	links  map[endpoint]*link // the newest link of each endpoint
 	// generations has the latest certificate with which each node has opened a link.
 	generations map[network.Peer]uint64
+	// certificates has the encodings of those that have opened one since the start.
+	certificates map[network.Peer][]byte
 }
 
 // Start returns a Transport that accepts connections. It has no links until SetTargets is called.
@@ -153,7 +157,7 @@ func Start(options Options) *Transport {
 	}
 	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
 	t.processID = rand.Uint64() | 1
-	t.generations = map[network.Peer]uint64{}
+	t.generations, t.certificates = map[network.Peer]uint64{}, map[network.Peer][]byte{}
 	t.loadGenerations()
 	t.renewal.certificate = options.Certificate()
 	// A link has keepalives of its own.
@@ -253,7 +257,7 @@ func (t *Transport) listLinks() []*link {
 
 // serveLink makes l the link of its endpoint and returns once it has closed.
 func (t *Transport) serveLink(l *link) {
-	if l.channel == Callback {
+	if l.channel == Callback || l.channel == Certificates {
 		l.Close(nil) // Its handshake has sent the answer.
 		return
 	}
@@ -301,7 +305,7 @@ func (t *Transport) registerLink(l *link) (previous *link, err error) {
 	if err := t.checkGeneration(l.peer, l.certificate); err != nil {
 		return nil, err
 	}
-	t.generations[l.peer] = l.Generation()
+	t.generations[l.peer], t.certificates[l.peer] = l.Generation(), l.certificate.Raw
 	previous = t.links[l.endpoint]
 	t.links[l.endpoint] = l
 	return previous, nil

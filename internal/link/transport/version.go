@@ -7,7 +7,7 @@ import (
 )
 
 // listedChannels are the channels of this protocol version.
-var listedChannels = []Channel{Cluster, Mesh, Documents, Callback}
+var listedChannels = []Channel{Cluster, Mesh, Documents, Callback, Certificates}
 
 const upgradeAdvice = "both nodes must run a lace release with the same protocol version; see CHANGELOG.md"
 

@@ -214,6 +214,19 @@ func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
 	return nil
 }
 
+// HandleLaterCertificate takes an authentic certificate of this node's index from a peer, and ends the process's part
+// if that has replaced its own. It is safe for concurrent use.
+func (n *Node) HandleLaterCertificate(generation uint64, certificate string) {
+	n.options.Executor.Post(func() error {
+		if generation > n.options.Process.Generation.Load() && n.supersededReason == "" {
+			n.record.addCertificate(n.options.Self.NodeIndex, generation, certificate)
+			n.record.startWrite()
+			n.supersede(n.fence.describeReplacedCertificate())
+		}
+		return nil
+	})
+}
+
 // closeRefusedLinks makes room for the link of the current process.
 func (n *Node) closeRefusedLinks() {
 	for _, peer := range n.siblings {

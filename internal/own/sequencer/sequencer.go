@@ -378,3 +378,8 @@ func (s *Sequencer) stop(cause error) {
 
 // GetRefusalHandler is cluster.Node.GetRefusalHandler.
 func (s *Sequencer) GetRefusalHandler() network.Handler { return s.node.GetRefusalHandler() }
+
+// HandleLaterCertificate is cluster.Node.HandleLaterCertificate.
+func (s *Sequencer) HandleLaterCertificate(generation uint64, certificate string) {
+	s.node.HandleLaterCertificate(generation, certificate)
+}
