@@ -123,6 +123,32 @@ func submitRevocation(t *testing.T, governors []*organization, revoked *organiza
 	runLace(t, "--profile", profile, "amendment", "submit", amendment)
 }
 
+func TestBarredMemberThatIsRestoredWithoutItsGraphReportsNoState(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	startAll(organizations...)
+	revoked, path := organizations[2], filepath.Join(t.TempDir(), "backup.tar")
+	d := decisionTest{t, revoked, organizations[0]}
+	id, _ := d.propose()
+	commitID := d.run(revoked, "commit", id)
+	d.party.waitForBlock(t, commitID)
+	d.run(revoked, "backup", path, "--without-graph")
+	revoked.stopAll()
+	submitRevocation(t, organizations[:2], revoked, commitID)
+	for _, governor := range organizations[:2] {
+		for nodeIndex := range governor.Nodes {
+			waitUntil(t, func() error { return governor.checkUnlinked(nodeIndex, revoked.ID, commitID) })
+		}
+	}
+	restoreBarredMember(t, revoked, path)
+	for _, command := range [][]string{{"decisions", "list"}, {"decisions", "show", id}, {"get", id}, {"list"}} {
+		requireLaceFails(t, "has no graph", append([]string{"--profile", revoked.Profile}, command...)...)
+	}
+	d.expectText(d.run(revoked, "content", id, "--terms"), "100")
+	d.expectText(d.run(revoked, "erase", id), "erased: 1")
+	d.run(revoked, "amendment", "export", t.TempDir())
+}
+
 func TestBackupOfABarredMemberAlwaysHasItsGraph(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 3)
