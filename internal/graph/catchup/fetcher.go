@@ -39,6 +39,10 @@ const (
 	// finite, so that a source cannot exclude the others by flooding.
 	busyHedgeInterval = 5 * time.Second
 
+	// importerDelay precedes the first fetch from a member that has spent its branches. Its packs probably start with
+	// blocks that are refused, so a returning node tries the other neighbors first.
+	importerDelay = time.Second
+
 	initialRetryDelay = 200 * time.Millisecond
 	maxRetryDelay     = 3200 * time.Millisecond
 
@@ -145,6 +149,9 @@ func (f *Fetcher) getLoopView() blockstore.View {
 // AddSource adds the neighbor behind a new link.
 func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Source {
 	source := &Source{link: link, neighbor: neighbor}
+	if !neighbor.IsSibling() && f.options.Quotas.HasSpentBranches(link.Peer().Member) {
+		source.retryAt = f.options.Loop.Now().Add(importerDelay)
+	}
 	f.sources = append(f.sources, source)
 	return source
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -26,7 +27,7 @@ func (discardingOutbox) Send(wire.Message) {}
 func newFetcherWithLeads(leads ...uint64) *Fetcher {
 	table, creators := routing.NewTable(network.Peer{Member: block.MemberID{1}}, false), []block.MemberID{{2}}
 	table.AddCreators(creators)
-	fetcher := NewFetcher(FetcherOptions{Table: table})
+	fetcher := NewFetcher(FetcherOptions{Table: table, Quotas: &quota.Ledger{}})
 	for _, lead := range leads {
 		source := fetcher.AddSource(silentLink{}, table.AddNeighbor(silentLink{}, discardingOutbox{}))
 		testnetwork.Must(0, source.neighbor.Handle(&wire.Members{IDs: creators}, time.Time{}))

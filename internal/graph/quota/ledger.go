@@ -132,6 +132,12 @@ func (l *Ledger) MayAdmitLiveAfter(creator block.MemberID, pendingCost int64) bo
 	return creator == l.options.Self || current.account.getBalance()-float64(pendingCost) > -2*current.getResumeBytes()
 }
 
+// HasSpentBranches reports that a member's allowance pays for no further direct branch. Its tips alone never cause that.
+func (l *Ledger) HasSpentBranches(member block.MemberID) bool {
+	current := l.members[member]
+	return current != nil && current.branchCounts.Direct >= current.maxBranchCounts.Direct
+}
+
 // ComputeCost returns what Charge debits for a range of a member of the roster.
 func (l *Ledger) ComputeCost(signed *block.HashedRange) int64 {
 	return int64(l.members[signed.Creator].computeCost(signed))
