@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ const (
 	// errorWriteTimeout is how long an interrupted or refused call may take to write its error.
 	errorWriteTimeout = time.Second
 	// finalWriteTimeout limits the write of a response's buffered end, which follows the handler
-	// and so counts against no limit.
+	// and so counts against no memory budget.
 	finalWriteTimeout = 5 * time.Second
 )
 
@@ -48,8 +49,8 @@ type Call struct {
 	// interruptOnce has run once the call is interrupted or has ended. interrupted is nil in the second case.
 	interruptOnce sync.Once
 	interrupted   chan struct{}
-	// closeConnection, unless it is nil, replaces the write deadline of an interrupted call. That deadline resets an
-	// HTTP/2 stream, which gRPC reports as "internal", although the call may have stored something.
+	// closeConnection, unless it is nil, replaces every write deadline of a write or a gRPC call. A deadline resets an
+	// HTTP/2 stream, which clients report as "internal": a final error, which also states that nothing is stored.
 	closeConnection func()
 	isFlushed       atomic.Bool
 
@@ -85,7 +86,8 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
 	c.input, _ = request.Context().Value(inputQueueKey{}).(*InputQueue)
-	if class == Urgent || class == AppendStream {
+	isGRPC := strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/grpc")
+	if request.ProtoMajor == 2 && !class.IsAnonymous() && (isGRPC || class == Urgent || class == AppendStream) {
 		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
 	}
 	switch class {
@@ -163,13 +165,29 @@ func (c *Call) releaseMemory() {
 func (c *Call) endResponse() {
 	c.interruptOnce.Do(func() { c.cancel(nil) })
 	controller := http.NewResponseController(c.writer.ResponseWriter)
-	if c.interrupted == nil {
+	switch {
+	case c.interrupted != nil:
+		<-c.interrupted // the writer is invalid once the handler returns
+		_ = controller.Flush()
+		c.isFlushed.Store(true)
+	case c.closeConnection != nil:
+		// What follows the flush needs no flow-control window, and the port ends a connection whose socket blocks.
+		defer time.AfterFunc(finalWriteTimeout, c.closeConnection).Stop()
+		_ = controller.Flush()
+	default:
 		_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
+	}
+}
+
+// refuse answers a call that was not admitted with err.
+func (c *Call) refuse(request *http.Request, err error) {
+	c.cancel(err)
+	if c.closeConnection == nil {
+		WriteRefusal(c.writer.ResponseWriter, request, err)
 		return
 	}
-	<-c.interrupted // the writer is invalid once the handler returns
-	_ = controller.Flush()
-	c.isFlushed.Store(true)
+	writeError(c.writer.ResponseWriter, request, err)
+	c.endResponse()
 }
 
 // BeginWait must precede a wait for an event that may never come. It moves a unary call and its memory

@@ -130,8 +130,7 @@ func NewController(maxConnections int) *Controller {
 func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class Class, handler http.Handler) {
 	call, request := newCall(c, w, request, class)
 	if err := c.addCall(call); err != nil {
-		call.cancel(err)
-		WriteRefusal(w, request, err)
+		call.refuse(request, err)
 		return
 	}
 	defer c.endCall(call)
@@ -157,6 +156,10 @@ func (c *Controller) endCall(call *Call) {
 // WriteRefusal answers a call with err, in the call's own protocol, without reading its request.
 func WriteRefusal(w http.ResponseWriter, request *http.Request, err error) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(errorWriteTimeout))
+	writeError(w, request, err)
+}
+
+func writeError(w http.ResponseWriter, request *http.Request, err error) {
 	_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
 }
 

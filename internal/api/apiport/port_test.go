@@ -181,3 +181,51 @@ func TestInterruptedAppendWhoseResponseIsBlockedLosesItsConnection(t *testing.T)
 		t.Errorf("the response ends with %v, expected a broken connection", err)
 	}
 }
+
+func TestBlockedResponseOfAWriteOrAGRPCCallIsNeverReset(t *testing.T) {
+	t.Parallel()
+	const windowBytes = 64 << 10
+	for name, test := range map[string]struct {
+		class       admission.Class
+		contentType string
+		isStopping  bool
+	}{
+		"end of an append":     {class: admission.Urgent, contentType: "application/json"},
+		"end of a gRPC read":   {class: admission.Unary, contentType: "application/grpc"},
+		"stop of a gRPC watch": {class: admission.ReadStream, contentType: "application/grpc", isStopping: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			controller, ended := admission.NewController(0), make(chan struct{})
+			url, newClient := startPort(t, DefaultLimits, func(w http.ResponseWriter, request *http.Request) {
+				defer close(ended)
+				controller.Serve(w, request, test.class, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					_, _ = w.Write(make([]byte, windowBytes))
+					_, _ = w.Write([]byte("the buffered end"))
+					if test.isStopping {
+						_, _ = io.Copy(w, zeroReader{})
+					}
+				}))
+			})
+			caller := newClient(true)
+			transport, _ := caller.Transport.(*http.Transport)
+			transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes}
+			request := testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+			request.Header.Set("Content-Type", test.contentType)
+			response, err := caller.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			if test.isStopping {
+				controller.Close()
+			} else {
+				time.Sleep(6 * time.Second) // beyond the timeout of a response's end
+			}
+			<-ended
+			if _, err := io.Copy(io.Discard, response.Body); err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") {
+				t.Errorf("the response ends with %v, expected a broken connection", err)
+			}
+		})
+	}
+}
