@@ -22,7 +22,7 @@ func (n *node) reload() error {
 		err = checkNewCertificates(n.setup.Load(), setup)
 	}
 	if opened := n.instance.Load(); err == nil && opened != nil {
-		err = checkVoteIsKept(opened.Replica.Roster(), n.setup.Load(), setup)
+		err = checkVoteIsKept(opened.Replica.Roster(), n.setup.Load(), setup, opened.HasLostVotingKey)
 	}
 	// A key that is missing already must not also prevent the revocation of a token.
 	if opened := n.instance.Load(); err == nil && opened != nil && opened.checkCurrentKey(n.setup.Load()) == nil {
@@ -64,10 +64,10 @@ func checkNewCertificates(current, next *Setup) error {
 
 // checkVoteIsKept refuses to drop the last credential of a root key before the node has accepted the next
 // root key with it. The member could no longer vote against the governors who replaced the key.
-func checkVoteIsKept(members *roster.Roster, current, next *Setup) error {
+func checkVoteIsKept(members *roster.Roster, current, next *Setup, isLost func(rootKey block.PublicKey) bool) error {
 	kept := next.Keyring.Credentials()
 	all := slices.Concat(current.Keyring.Credentials(), kept)
-	for _, rootKey := range members.ListAcceptingRootKeys(next.Self.Member, all) {
+	for _, rootKey := range slices.DeleteFunc(members.ListAcceptingRootKeys(next.Self.Member, all), isLost) {
 		if !slices.ContainsFunc(kept, func(credential block.Credential) bool { return credential.RootKey == rootKey }) {
 			return fmt.Errorf("signing.key_directory has no credential of root key %s, which has yet to accept the new one; "+
 				"reload with the old and a new signing key, and remove the old one after 'lace status --wait'", rootKey)

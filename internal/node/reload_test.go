@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -26,19 +27,21 @@ func TestReloadKeepsTheKeyThatOwesAnAcceptance(t *testing.T) {
 	state := roster.RootState{Member: member.ID, RootKey: roster.Key(testnetwork.PublicKey(rotated.RootKey))}
 	replacement := keys.Amend(keys.Roster, roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: state}})
 	members, both := testnetwork.Must(keys.Roster.Apply(replacement)), newSetup(oldKey, newKey)
+	isLost := func(block.PublicKey) bool { return false }
 
-	if err := checkVoteIsKept(members, newSetup(oldKey), both); err != nil {
+	if err := checkVoteIsKept(members, newSetup(oldKey), both, isLost); err != nil {
 		t.Errorf("the new key cannot be added: %v", err)
 	}
 	for _, current := range []*Setup{newSetup(oldKey), both} {
-		if checkVoteIsKept(members, current, newSetup(newKey)) == nil {
+		if checkVoteIsKept(members, current, newSetup(newKey), isLost) == nil {
 			t.Error("the old key is dropped before the acceptance")
 		}
 	}
+	requireNoError(t, checkVoteIsKept(members, both, newSetup(newKey), func(block.PublicKey) bool { return true }))
 	acceptance := members.ProposeVotes(member.ID, both.Keyring.Credentials())[0]
 	testnetwork.Must(0, acceptance.Sign(member.SigningKey))
 	members = testnetwork.Must(members.Merge(acceptance.AppendEncoding(nil)))
-	if err := checkVoteIsKept(members, both, newSetup(newKey)); err != nil {
+	if err := checkVoteIsKept(members, both, newSetup(newKey), isLost); err != nil {
 		t.Errorf("the old key cannot be dropped after the acceptance: %v", err)
 	}
 }

@@ -81,6 +81,7 @@ type Core struct {
 
 	keyring     sequencer.Keyring
 	graphMemory *replica.Memory
+	votes       *voter
 }
 
 // Open recovers the data directory and starts the components on their loops.
@@ -115,8 +116,11 @@ func Open(options Options) (*Core, error) {
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
 	}
-	votes := &voter{options: &options, replica: c.Replica, logger: logger.With("component", "voter")}
-	options.ReplicaLoop.Post(votes.scheduleVotes)
+	c.votes = &voter{
+		options: &options, replica: c.Replica, logger: logger.With("component", "voter"),
+		failingSince: map[block.PublicKey]time.Time{},
+	}
+	options.ReplicaLoop.Post(c.votes.scheduleVotes)
 	return c, nil
 }
 

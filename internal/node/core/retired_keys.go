@@ -10,7 +10,8 @@ import (
 type RetiredKey struct {
 	Key block.PublicKey
 	// IsRemovable reports that all three nodes and two of another organization store the rotation.
-	// Until then, a lost disk can leave blocks that only this key can sign. The node must also have accepted a later root key.
+	// Until then, a lost disk can leave blocks that only this key can sign. The node must also have accepted a later root key,
+	// unless the key is lost.
 	IsRemovable bool
 }
 
@@ -24,7 +25,7 @@ func (c *Core) ListRetiredKeys() (keys []RetiredKey) {
 	member := credentials[0].Member
 	replaced := c.listReplacedKeys(member, c.Store.Durable().Head(member).Sequence)
 	removable := c.listReplacedKeys(member, c.Replica.GetReplicatedOwnSequence())
-	accepting := c.Replica.Roster().ListAcceptingRootKeys(member, credentials)
+	accepting := slices.DeleteFunc(c.Replica.Roster().ListAcceptingRootKeys(member, credentials), c.HasLostVotingKey)
 	for _, credential := range credentials {
 		if slices.Contains(replaced, credential.Key) {
 			isRemovable := slices.Contains(removable, credential.Key) && !slices.Contains(accepting, credential.RootKey)

@@ -3,8 +3,10 @@ package core
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/roster"
 )
@@ -17,6 +19,8 @@ const (
 	maxSwitchDelay = 32 * time.Second
 	// switchDelayLifetime is the time without a lost vote after which the backoff restarts.
 	switchDelayLifetime = 10 * time.Minute
+	// lostKeyTimeout is how long a key must fail to sign before the node stops waiting for its acceptance.
+	lostKeyTimeout = 15 * time.Second
 )
 
 // voter signs the organization's votes for the amendments that the node follows. It is
@@ -28,6 +32,10 @@ type voter struct {
 
 	switchDelay    time.Duration
 	lastOutvotedAt time.Time
+	// failingSince has the root keys under which the latest attempts to vote have failed. Only the jobs use it.
+	failingSince map[block.PublicKey]time.Time
+	// lostRootKeys has those of them that have failed for lostKeyTimeout.
+	lostRootKeys sync.Map
 }
 
 func (v *voter) scheduleVotes() { v.options.ReplicaLoop.PostAfter(voteInterval, v.checkVotes) }
@@ -54,15 +62,36 @@ func (v *voter) castVotes() {
 		v.scheduleVotes()
 		return
 	}
+	now := v.options.ReplicaLoop.Now()
 	v.options.ReplicaLoop.Offload(func() {
 		for _, vote := range votes {
-			if err := v.signVote(vote); err != nil {
+			err := v.signVote(vote)
+			if v.recordAttempt(vote.Vote.Credential.RootKey, now, err); err != nil {
 				v.logger.Error("cannot sign a vote", "amendment", vote.Vote.Amendment, "error", err)
 				continue
 			}
 			v.replica.AddUpdate(vote.AppendEncoding(nil))
 		}
 	}, v.scheduleVotes)
+}
+
+func (v *voter) recordAttempt(rootKey block.PublicKey, now time.Time, err error) {
+	switch since, isFailing := v.failingSince[rootKey]; {
+	case err == nil:
+		delete(v.failingSince, rootKey)
+		v.lostRootKeys.Delete(rootKey)
+	case !isFailing:
+		v.failingSince[rootKey] = now
+	case now.Sub(since) >= lostKeyTimeout:
+		v.lostRootKeys.Store(rootKey, true)
+	}
+}
+
+// HasLostVotingKey reports that the node's signing key under rootKey keeps failing, so that nothing should wait for its
+// acceptance of a later root key. The node still tries while it has the key. It is safe for concurrent use.
+func (c *Core) HasLostVotingKey(rootKey block.PublicKey) bool {
+	_, isLost := c.votes.lostRootKeys.Load(rootKey)
+	return isLost
 }
 
 func (v *voter) signVote(vote *roster.Amendment) error {

@@ -1,10 +1,15 @@
 package simulator
 
 import (
+	"crypto"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 func TestRetiredKeyCannotSignTheNextBlock(t *testing.T) {
@@ -55,5 +60,34 @@ func TestRetiredKeyIsRemovableOnceAPeerStoresTheRotation(t *testing.T) {
 	o.DestroyRetiredKeys()
 	if keys := o.Nodes[0].Core().ListRetiredKeys(); len(keys) > 0 {
 		t.Errorf("the destroyed keys %v are still reported", keys)
+	}
+}
+
+// failingSigner is a key in a token that is lost.
+type failingSigner struct{ crypto.Signer }
+
+func (failingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, errors.New("the token is not present")
+}
+
+func TestLostKeyIsRemovableWithoutItsAcceptance(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, rootKey := s.Organizations[0], s.keys.DeriveKey("new root")
+	o.appendAndWait(1)
+	state := roster.RootState{Member: o.ID, RootKey: roster.Key(testnetwork.PublicKey(rootKey))}
+	replacement := s.keys.Amend(o.getRoster(), roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: state}})
+	o.Nodes[0].Core().Replica.AddUpdate(replacement)
+	s.Clock.RunFor(5 * time.Second)
+	rotated := *o.member
+	rotated.RootKey = rootKey
+	o.member, o.keys[0].Signer = &rotated, failingSigner{o.keys[0].Signer}
+	s.checker.AddRootKey(o.ID, testnetwork.PublicKey(rootKey))
+	o.RotateKey()
+	for _, isExpected := range []bool{false, true} {
+		s.Clock.RunFor(10 * time.Second)
+		if keys := o.Nodes[0].Core().ListRetiredKeys(); len(keys) != 1 || keys[0].IsRemovable != isExpected {
+			t.Errorf("the retired keys are %v, expected one with IsRemovable=%t", keys, isExpected)
+		}
 	}
 }
