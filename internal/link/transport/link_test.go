@@ -85,6 +85,24 @@ func TestSmallFrameIsOneRecordWrittenByTheCaller(t *testing.T) {
 	}
 }
 
+func TestFragmentOfAPackIsWrittenByTheWriterGoroutine(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.checkDelivery(t)
+	returned, fragment := make(chan struct{}), make([]byte, maxChunkBytes)
+	func() {
+		p.dialerLink.socket.mutex.Lock() // Whoever encrypts the frame waits for it.
+		defer p.dialerLink.socket.mutex.Unlock()
+		go func() {
+			p.dialerLink.SendBulk(fragment)
+			close(returned)
+		}()
+		await(t, returned)
+	}()
+	if frame := p.acceptor.mesh.receiveFrame(p.acceptorLink); len(frame) != len(fragment) {
+		t.Errorf("the frame has %d bytes, expected %d", len(frame), len(fragment))
+	}
+}
+
 const backlogFrameCount = 200
 
 // fillLink queues more bulk data than the receiver and both kernels buffer.
