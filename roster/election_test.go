@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"errors"
+	"flag"
 	"slices"
 	"strings"
 	"testing"
@@ -163,19 +164,38 @@ func TestChangeThatRatifiesAVoidAmendmentIsNeitherSignedNorSubmitted(t *testing.
 	}
 }
 
+var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
+
+// forgeRevocation returns a revocation of member 0 that governor 2 signs with the keys of members 3 and 4. forged has it,
+// and a removal that ratifies it and drops no key.
+func forgeRevocation() (revocation *roster.Amendment, forged [][]byte) {
+	revocation = must(consortium.Roster.Propose(newRevocation(0)))
+	revocation.ChangeGovernors = nil
+	forged = [][]byte{signProposal(revocation, 2, 3, 4)}
+	removal := must(applyAll(consortium.Roster, forged...).Propose(newRevocation(4)))
+	removal.ChangeGovernors.Governance = consortium.Genesis.Governance
+	return revocation, append(forged, signProposal(removal, 2, 3, 4))
+}
+
+// The files omit that the governors have revoked members 3 and 4.
+func TestOldSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	revocation, forged := forgeRevocation()
+	proposal := must(consortium.Roster.Propose(newReplacement(2)))
+	proposal.ChangeGovernors.Ratified = []block.Hash{revocation.Hash()}
+	if must(consortium.Roster.PinAll(forged)).CheckRatifiedSigners(proposal) == nil {
+		t.Error("a proposal that ratifies the void revocation is accepted")
+	}
+}
+
 func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 	genesis := consortium.Roster
 	first := signAs(genesis, newRevocation(4), 0, 1, 2)
 	second := signAs(applyAll(genesis, first), newRevocation(3), 0, 1, 2)
 	genuine := settle(genesis, first, second)
-
-	// Governor 2 and the revoked keys sign a revocation, and a removal that ratifies it and drops no key.
-	revocation := must(genesis.Propose(newRevocation(0)))
-	revocation.ChangeGovernors = nil
-	forged := [][]byte{signProposal(revocation, 2, 3, 4)}
-	removal := must(applyAll(genesis, forged...).Propose(newRevocation(4)))
-	removal.ChangeGovernors.Governance = consortium.Genesis.Governance
-	forged = append(forged, signProposal(removal, 2, 3, 4))
+	revocation, forged := forgeRevocation()
 
 	withRemovals := must(genesis.PinAll(append(slices.Clone(forged), first, second)))
 	for name, test := range map[string]struct{ proposer, signer *roster.Roster }{

@@ -12,6 +12,9 @@
   `TestProposalStaysSignableAfterTheRemovalOfASignerOfWhatItRatifies`; `TestRemovalsMergeInAnyOrderAndExportInOrder` shows that a
   current proposal always passes. The tester's script passes; its dishonest governor now signs with a program of its own, since
   the CLI refuses it.
+- **What is left.** `old_files_hide_void_ratification.py`, an expected failure: files and proposal both name retired governors. The
+  host then has the input of a history in which they are still in office, as in [48](48-retired-governors-mislead.md), so no check
+  can refuse it.
 - **Failed attempts.** The first answer was only the rule in the manual. Voiding such a ratification at the nodes was dropped: it
   would void a revocation whenever a concurrent one removes a signer of something that it ratifies.
 - **Cost.** One more delivery per governor. A proposal that is signed after two other removals may have to be proposed again.

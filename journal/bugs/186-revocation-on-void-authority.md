@@ -8,6 +8,10 @@
 - **Fix.** Only in part. The loss is reported, as before. `sign` and `submit` now refuse such a file as signed by retired
   governors, and the manual states the limit.
 - **Test.** roster `TestRevocationThatBuildsOnAVoidAmendmentMustBeProposedAgain`.
-- **Failed attempts.** Not tried: letting the revocation stand without its authority. A bundle carries an amendment with what it
-  builds on, and a verifier would put that into effect.
+  `revocation_after_root_key_replacement_is_void.py` is an expected failure.
+- **Failed attempts.** Letting a replacement of a root key cross epochs, like a revocation, was built, and passes that script. It was
+  dropped: a signed replacement that was abandoned, say because its new key leaked, then still makes that key valid after any
+  `change-governors`, which is the only way to cancel it. It also leaves a revocation that builds on a losing `change-governors`.
+- **What could fix it.** A revocation that names no authority. Today's signatures cover the authority, and a bundle must carry that
+  amendment to check them, which puts it into effect. So this needs a new version of the format. It was not built.
 - **Cost.** None.

@@ -1,6 +1,7 @@
 # 234: the repair of many segments misses the simulator's 10 s (open)
 
-- **Found by** a model that ran the simulator's seeds 840000 to 849999. No real process has shown it.
+- **Found by** a model that ran the simulator's seeds 840000 to 849999. A real node repaired 6 lost segments of 32 MiB in
+  5.9 s, 0.65 to 0.9 s each and without a pause between them (one run, on a busy machine). So about 13 would take the 10 s.
 - **How it showed.** In seed 847179 a node still waited for the repair of 7 damaged segments, 10 s after the faults had ended. Its
   siblings served throughout.
 - **Cause.** Nothing stalls. The seed has segments of 2 KiB, damages 32 of them, and gives each disk job 100 ms on average.

@@ -1,7 +1,7 @@
 # 390: a replaced machine overwrote its successor's archived segments
 
-- **Found by** a model that acted as a tester, which saw it once. The models that develop the project reproduced it on real
-  processes.
+- **Found by** a model that acted as a tester, which saw it once. Another such model, and the models that develop the project,
+  reproduced it on real processes.
 - **How it showed.** A replaced machine rebooted with a sealed segment that it had not archived yet. It replaced the file of that
   number in the archive, and `lace check` failed at its successor, which had to fetch the segment again. In a test, an open store
   then returned another creator's range for a block.

@@ -2,4 +2,6 @@
 
 from go_test_helper import run_go_test
 
-run_go_test("./internal/test/simulator", "TestBurstAtPeakRateCrossesASlowLineInTime", "the backlog did not happen within")
+run_go_test(
+    "./internal/test/simulator", "TestBurstAtPeakRateCrossesASlowLineInTime", "the backlog did not happen within"
+)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"flag"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,32 @@ func TestFingerprintIsTheUpperHalfOfTheDotProduct(t *testing.T) {
 	}
 	if generateFingerprintKey() == fingerprintKey {
 		t.Error("generateFingerprintKey returned the same key twice")
+	}
+}
+
+var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
+
+// A key that ignores the last word of a hash stands for a collision, whose probability is 2^-63.
+func TestOldPointerIsComparedWithTheWholeHash(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	key := fingerprintKey
+	defer func() { fingerprintKey = key }()
+	clear(fingerprintKey[len(key)-16:])
+	store := openStore(t, simdisk.New(0).FS(), 0)
+	oldest := extendUnsigned(store.Committed().Head(block.MemberID{1}), 256, 0)
+	appendRanges(t, store, oldest)
+	for head := oldest.LastID(); head.Sequence < 1_000_000; {
+		added := extendUnsigned(head, 256, 0)
+		store.hashes.missCount.Add(1)
+		appendRanges(t, store, added)
+		head = added.LastID()
+	}
+	absent := oldest.LastID()
+	absent.Hash[len(absent.Hash)-1] ^= 1
+	if must(store.Committed().Contains(absent)) {
+		t.Errorf("the store takes %s for a held block", absent)
 	}
 }
 
