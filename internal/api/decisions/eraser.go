@@ -21,7 +21,7 @@ const (
 	verifyInterval = time.Second
 	passInterval   = 10 * time.Second
 	// maxSweepPages lets a sweep check a million rows in 40 s. A barred member's node still serves its decisions, so
-	// it checks more often, and delays a step by fewer pages.
+	// it checks more often, in fewer pages.
 	maxSweepPages, barredSweepPages, taggedSweepPages = 256, 64, 16
 )
 
@@ -92,18 +92,27 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 	}
 	if err == nil && e.isSweepDue {
 		e.nextCheck = start.Add(min(minSweepInterval+sweepPauseFactor*time.Since(start), idleInterval))
+		if e.tracker.isCallWaiting() {
+			e.nextCheck = start // The sweep continues after that call's step.
+		}
 	}
 	return err
 }
 
 // removeBlocklessErasures continues the search for the records up to lastSequence that the member has erased while barred.
+// Once a call waits, it reads only one page of each kind.
 func (e *eraser) removeBlocklessErasures(ctx context.Context, lastSequence uint64) error {
 	if !e.isSweepDue {
 		return nil
 	}
 	// The rows hold salts, and a pass over them does not slow down with the blocks in between.
-	if err := e.sweepRows(ctx, lastSequence, barredSweepPages); err != nil {
-		return err
+	for range barredSweepPages {
+		if err := e.sweepRows(ctx, lastSequence, 1); err != nil {
+			return err
+		}
+		if e.sweptSequence == 0 || e.tracker.isCallWaiting() {
+			break
+		}
 	}
 	isPassComplete, err := e.sweepTagged(ctx, lastSequence)
 	e.isSweepDue = e.barring.isBarred || !isPassComplete
@@ -134,6 +143,9 @@ func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassCo
 			if swept := &page.Records[i]; swept.State == sequencer.ContentErased && swept.ErasureSequence == 0 {
 				candidates = append(candidates, swept.ID.Sequence)
 			}
+		}
+		if e.tracker.isCallWaiting() {
+			break
 		}
 	}
 	err = e.database.view(func(stored tables) error {

@@ -54,6 +54,8 @@ type tracker struct {
 	followerCount atomic.Int64
 	requestCount  atomic.Uint64
 	wakeup        chan struct{}
+	// stepRequestCount is requestCount at the start of the last step. It belongs to the goroutine of run.
+	stepRequestCount uint64
 	// behindSince is the start of the oldest step whose work is not finished, or nil.
 	behindSince atomic.Pointer[time.Time]
 	// isRebuilding is set from the start until a step has finished, or has failed although the node has recovered
@@ -102,6 +104,9 @@ func (t *tracker) follow() (stop func()) {
 	t.followerCount.Add(1)
 	return func() { t.followerCount.Add(-1) }
 }
+
+// isCallWaiting reports whether a call of catchUp has arrived since the last step began.
+func (t *tracker) isCallWaiting() bool { return t.requestCount.Load() > t.stepRequestCount }
 
 func (t *tracker) wake() {
 	select {
@@ -178,6 +183,7 @@ func (t *tracker) run(ctx context.Context) {
 func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	previous, requestCount := t.result.Load(), t.requestCount.Load()
 	isFollowed := t.followerCount.Load() > 0
+	t.stepRequestCount = requestCount
 	if t.replica.IsRecovered() {
 		t.behindSince.CompareAndSwap(nil, new(time.Now()))
 	}
