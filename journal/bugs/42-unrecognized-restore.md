@@ -18,7 +18,10 @@ likewise equals a first start. If every such start waited for every peer, one de
 
 **Considered again, and not built.** Inode numbers and birth times would reveal copied files, but a volume snapshot keeps both. A long
 downtime suggests a snapshot, but takes the clock for evidence, misses a fresh snapshot, and lets one dead peer block every long outage.
-A bounded wait for all peers fails in the same way, only later.
+A bounded wait for all peers fails in the same way, only later. `lace mark-restored` could leave out the
+own blocks that no member points to, as `lace restore` does, so that snapshots from before an earlier restore would raise the alarm and
+not convict. But snapshots of three moments can have a block in one graph and not in the two logs that win the election. It is adopted now,
+and would then be signed again, which takes one restore where the other case takes two.
 
 ## A peer that was admitted after the backup
 
