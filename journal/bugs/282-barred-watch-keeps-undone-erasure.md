@@ -7,4 +7,4 @@
 - **Fix.** If their digest differs, it sends the decisions again with `may_repeat`.
 - **Test.** decisions `TestDecisionIsSentAgainIfAnotherErasureFollowsTheRestoreThatUndidItsOwn`.
 - **Failed attempts.** None.
-- **Cost.** A barred member's watch also repeats its decisions at a sibling that has found its erasures in another order.
+- **Cost.** It caused [414](414-barred-watch-repeats-at-sibling.md).

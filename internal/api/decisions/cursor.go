@@ -19,7 +19,7 @@ const (
 	format3CursorVersion = 'E'
 	// anonymousCursorVersion lacks the member and the notices.
 	anonymousCursorVersion = 'F'
-	// ownedCursorVersion lacks the lost heads.
+	// ownedCursorVersion lacks the history of the notices and the lost heads.
 	ownedCursorVersion = 'G'
 	cursorVersion      = 'H'
 )
@@ -46,6 +46,8 @@ type cursor struct {
 	unprovenErasure uint64
 	// notices are those that the stream has passed.
 	notices noticeSet
+	// noticeHistory is 1 more than the own chain's history in which it has passed them, or 0 if that is unknown.
+	noticeHistory uint64
 	// lostHeads has, for each member, the highest head that the cursor has named and a node has not received.
 	lostHeads []block.ID
 	// earlierLoss is set in a cursor of an earlier format, until it is converted.
@@ -90,7 +92,7 @@ func readProgress(reader *binenc.Reader, readPosition func(*binenc.Reader) *Posi
 
 func (c *cursor) encode(self block.MemberID) string {
 	data := binary.AppendUvarint(append([]byte{cursorVersion}, self[:]...), c.notices.count)
-	data = c.appendEncoding(appendIDs(encodeIntegers(data, c.notices.digest), c.lostHeads))
+	data = c.appendEncoding(appendIDs(encodeIntegers(data, c.notices.digest, c.noticeHistory), c.lostHeads))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, c.lastErasedRecord), c.unprovenErasure)
 	if earlier := c.beforeRestore; earlier != nil {
 		if data = append(earlier.appendEncoding(data), 0); earlier.hasErasure {
@@ -111,12 +113,13 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	case cursorVersion, ownedCursorVersion:
 		reader.ReadInto("member", owner[:])
 		notices := noticeSet{readSequence(&reader), reader.ReadUint64("digest of the notices")}
+		var history uint64
 		var lostHeads []block.ID
 		if version == cursorVersion {
-			lostHeads = readIDs(&reader)
+			history, lostHeads = reader.ReadUint64("history of the notices"), readIDs(&reader)
 		}
 		decoded = readCursor(&reader)
-		decoded.notices, decoded.lostHeads = notices, lostHeads
+		decoded.notices, decoded.noticeHistory, decoded.lostHeads = notices, history, lostHeads
 	case anonymousCursorVersion:
 		decoded = readCursor(&reader)
 	case format3CursorVersion:

@@ -107,6 +107,8 @@ type fakeSequencer struct {
 	erasedByBlock map[uint64]uint64
 	// heldSequence, unless it is 0, ends the blocks that the node has had space for.
 	heldSequence atomic.Uint64
+	// history counts the restores.
+	history atomic.Uint64
 }
 
 func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
@@ -217,7 +219,7 @@ func (n *node) start() {
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
-		Space: &n.budget,
+		Space: &n.budget, GetHistory: n.own.history.Load,
 	})
 }
 

@@ -136,9 +136,11 @@ func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
 
 // waitForNotices waits until a barred member's node has found as many erasures as the cursor has passed at a sibling.
 // If a whole pass of its search does not, a restore has undone some, so the stream sends their decisions again.
-// So it does if the node has found as many but others, since it cannot prove that those of the cursor still hold.
+// So it does if the node has found as many but others after a restore, since those of the cursor may no longer hold.
 func (w *Stream) waitForNotices(ctx context.Context) error {
-	s, expected := w.service, w.cursor.notices
+	s, expected, history := w.service, w.cursor.notices, w.service.getHistory()+1
+	isSameHistory := w.cursor.noticeHistory == history
+	w.cursor.noticeHistory = history
 	if expected.count == 0 || !readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
@@ -149,7 +151,7 @@ func (w *Stream) waitForNotices(ctx context.Context) error {
 			found = stored.getNoticeSet(expected.count)
 			return ctx.Err()
 		})
-		if err != nil || found == expected {
+		if err != nil || found == expected || found.count == expected.count && isSameHistory {
 			return err
 		}
 		if found.count == expected.count || completedCount >= s.sweeps.request(expected) {

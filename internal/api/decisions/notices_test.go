@@ -222,3 +222,22 @@ func TestWatchCursorOfAnotherMemberIsRefused(t *testing.T) {
 		t.Errorf("error is %v, expected failed_precondition", err)
 	}
 }
+
+func TestSiblingThatFindsErasuresInAnotherOrderRepeatsNoDecision(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	first, second := w.startNode(), w.startNode()
+	ids := []block.ID{first.propose(nil).Block, first.propose(nil).Block, first.propose(nil).Block}
+	first.receive(w.chains...)
+	second.receive(w.chains...)
+	second.waitForTracker()
+	second.stop()
+	w.convict(0)
+	_, cursor := first.readChanges("", 100)
+	w.eraseWithoutBlock(ids[2], first)
+	cursor = first.expectNotices(cursor, Erased, ids[2])
+	w.eraseWithoutBlock(ids[0], first)
+	second.start()
+	second.waitForNotice(ids[2])
+	second.expectNotices(cursor, Erased, ids[0], ids[2])
+}

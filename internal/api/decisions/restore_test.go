@@ -34,6 +34,7 @@ func (s *fakeSequencer) takeBackup() backup {
 func (s *fakeSequencer) restore(restored backup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.history.Add(1)
 	adopted := s.records[len(restored.records):]
 	s.records, s.keys = slices.Clone(restored.records), map[string]uint64{}
 	maps.Copy(s.keys, restored.keys)

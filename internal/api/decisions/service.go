@@ -33,6 +33,8 @@ type Options struct {
 	Store     *blockstore.Store
 	Replica   Replica
 	Sequencer Sequencer
+	// GetHistory returns sequencer.Status.History.
+	GetHistory func() uint64
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
@@ -60,6 +62,8 @@ type Service struct {
 	searches interruptedSearches
 	sweeps   sweepPasses
 
+	getHistory func() uint64
+
 	stop   context.CancelFunc
 	worker sync.WaitGroup
 }
@@ -77,6 +81,7 @@ func Start(options Options) *Service {
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}
+	s.getHistory = options.GetHistory
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

@@ -33,6 +33,7 @@ func (s *Sequencer) updateStatus() {
 		Role:               s.getRole(),
 		LeaderIndex:        s.node.LeaderIndex(),
 		Term:               s.node.Term(),
+		History:            s.node.History(),
 		IsPaired:           s.node.IsPaired(),
 		HasPairingState:    s.node.HasPairingState(),
 		Head:               chain.Head(),

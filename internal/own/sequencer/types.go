@@ -131,6 +131,8 @@ type Status struct {
 	// LeaderIndex is the leader's node index, or -1.
 	LeaderIndex int
 	Term        uint64
+	// History changes with each restore or bootstrap that the nodes know of.
+	History uint64
 	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.
 	// Either can then restart. HasPairingState also holds while a pairing begins or ends.
 	IsPaired, HasPairingState bool
