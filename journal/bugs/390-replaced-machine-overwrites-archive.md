@@ -11,7 +11,9 @@
   checks that the record holds the block.
 - **Test.** replica `TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode`, blockstore
   `TestArchivedLogThatAnotherStoreReplacesGivesNoWrongRange`.
-- **Failed attempts.** Rejected on paper: an owner file in the archive. A clone has the same owner, and a machine that takes its
+- **Failed attempts.** The first version had no exception. A node that started without a free byte then stayed closed, because it
+  could not record its process and no longer freed space. On a nearly full disk it now moves the segments that the archive lacks
+  (`TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone`). Rejected on paper: an owner file in the archive. A clone has the same owner, and a machine that takes its
   index back would need a way to claim it.
 - **Cost.** A node without a link to either sibling keeps new segments local. A machine that is suspended with a move due can
   still finish it before it notices its closed links; the successor repairs that segment.

@@ -21,12 +21,28 @@ var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 // Archive moves the log of the oldest sealed segment beyond Options.LocalBytes to Options.ArchiveDirectory, and reports
 // whether it copied a file. The index is kept in both directories, and the manifest stays, so that only a read of an
 // archived record needs the archive. It holds no lock while it uses the archive. Calls must not overlap.
-func (s *Store) Archive() (hasCopied bool, err error) { return s.archiveNext(true) }
+func (s *Store) Archive() (hasCopied bool, err error) { return s.archiveNext(archiveAfterHolds) }
 
 // ArchiveDespiteHolds is Archive for a disk that is nearly full. It ignores each ArchiveHold.
-func (s *Store) ArchiveDespiteHolds() (hasCopied bool, err error) { return s.archiveNext(false) }
+func (s *Store) ArchiveDespiteHolds() (hasCopied bool, err error) {
+	return s.archiveNext(archiveAtOnce)
+}
 
-func (s *Store) archiveNext(respectsHolds bool) (hasCopied bool, err error) {
+// ArchiveWithoutReplacing is ArchiveDespiteHolds for an archive that may be another store's. It stops at a segment
+// of which the archive has a log.
+func (s *Store) ArchiveWithoutReplacing() (hasCopied bool, err error) {
+	return s.archiveNext(archiveIfAbsent)
+}
+
+type archiveMode uint8
+
+const (
+	archiveAfterHolds archiveMode = iota
+	archiveAtOnce
+	archiveIfAbsent
+)
+
+func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
 	if s.files.archiveDirectory == "" || len(s.packed) > 0 {
 		return false, nil
 	}
@@ -38,10 +54,10 @@ func (s *Store) archiveNext(respectsHolds bool) (hasCopied bool, err error) {
 		number, loadedAt := s.archivedThrough+1, s.rewrites.count.Load()
 		s.rebuildMu.Unlock()
 		s.mu.RLock()
-		activeNumber, isHeld := s.recent[len(s.recent)-1].number, respectsHolds && s.isHeld(number)
+		activeNumber, isHeld := s.recent[len(s.recent)-1].number, mode == archiveAfterHolds && s.isHeld(number)
 		s.mu.RUnlock()
 		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) ||
-			isHeld && s.files.isLocal(fileID{number, logFile}) {
+			s.files.isLocal(fileID{number, logFile}) && (isHeld || mode == archiveIfAbsent && s.files.mayBeArchived(number)) {
 			break
 		}
 		if hasCopied, err = s.archiveSegment(number, loadedAt); err != nil {
@@ -99,6 +115,11 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 
 func (f *fileSet) isLocal(id fileID) bool {
 	_, err := f.fs.Stat(f.getPath(id))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (f *fileSet) mayBeArchived(number uint32) bool {
+	_, err := f.fs.Stat(filepath.Join(f.archiveDirectory, fileID{number, logFile}.String()))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
@@ -65,5 +67,29 @@ func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
 	n.SetExcludedSiblings(0b100, [3]uint64{})
 	if m.RunFor(2 * scrubInterval); !hasArchivedFile() {
 		t.Error("the archive is still empty, although a sibling counts the node")
+	}
+}
+
+func TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	n := m.getNode(0, 0)
+	n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
+	m.cutPower(n)
+	m.start(n)
+	n.SetExcludedSiblings(0b110, [3]uint64{})
+	for range 20 {
+		m.publish(1, 200)
+		m.RunFor(50 * time.Millisecond)
+	}
+	const successorsPath = "archive/00000003.log"
+	testnetwork.Must(0, durable.ReplaceFile(n.disk.FS(), successorsPath, []byte("successor")))
+	n.restorer.space = &diskspace.Budget{}
+	n.restorer.space.SetMeasurement(diskspace.Measurement{IsLow: true})
+	m.RunFor(3 * scrubInterval)
+	if _, err := n.disk.FS().Stat("archive/00000002.log"); err != nil {
+		t.Errorf("the node has freed no space: %v", err)
+	}
+	if data := testnetwork.Must(durable.ReadFile(n.disk.FS(), successorsPath)); string(data) != "successor" {
+		t.Errorf("the node has replaced %s", successorsPath)
 	}
 }

@@ -134,7 +134,8 @@ func (r *restorer) scrub() {
 // moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
 // the archive may be slow.
 func (r *restorer) moveSegments() {
-	if !r.ownsNodeIndex() {
+	ownsNodeIndex := r.ownsNodeIndex()
+	if !ownsNodeIndex && !r.mustFreeSpace() {
 		r.isMoving = false
 		return
 	}
@@ -142,7 +143,10 @@ func (r *restorer) moveSegments() {
 	var err error
 	r.isMoving, r.nextMove = true, r.loop.Now().Add(scrubInterval)
 	mayUnpack, archive := r.mayCopySegment(), r.store.Archive
-	if r.mustFreeSpace() {
+	if !ownsNodeIndex {
+		// Without a free byte, the node cannot record the process that its siblings are to count.
+		mayUnpack, archive = false, r.store.ArchiveWithoutReplacing
+	} else if r.mustFreeSpace() {
 		archive = r.store.ArchiveDespiteHolds
 	}
 	r.loop.Offload(func() {
