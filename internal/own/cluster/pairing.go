@@ -58,6 +58,8 @@ type pairing struct {
 	// isReleasing is set from the request of a release to its answer, which repeats releaseSerial.
 	isReleasing   bool
 	releaseSerial uint64
+	// isReleased is set from that answer until this node has released its partner too.
+	isReleased bool
 }
 
 // isPresent reports whether the sibling takes part in Raft on an admitted link, with a working disk.
@@ -180,8 +182,7 @@ func (p *pairing) handleReleaseQuery(peer *sibling, query *clusterwire.ReleaseQu
 
 func (p *pairing) handleReleaseAnswer(peer *sibling, answer *clusterwire.ReleaseAnswer) {
 	if peer == p.getPartner() && p.isReleasing && answer.Serial == p.releaseSerial {
-		p.Logger.Info("the node works with both siblings again")
-		p.dropPromise()
+		p.isReleased = true
 	}
 }
 
@@ -197,7 +198,7 @@ func (p *pairing) dropPromise() {
 	p.getPartner().hasVoucher = false
 	excluded := p.siblings.getOther(p.getPartner())
 	p.record.Promise = raft.None
-	p.isReleasing = false
+	p.isReleasing, p.isReleased = false, false
 	// The excluded sibling has missed what Raft believes to have sent.
 	p.consensus.raft.ReportUnreachable(excluded.getRaftID())
 }
@@ -228,6 +229,11 @@ func (p *pairing) answerReleaseQueries() {
 			peer.send(&clusterwire.ReleaseAnswer{Serial: peer.pendingRelease.Serial})
 			peer.pendingRelease = nil
 		}
+	}
+	// Otherwise the third node could become ready, the signal to stop the next, while the partner depends on this one.
+	if p.isReleased && p.getPartner().pendingRelease == nil {
+		p.Logger.Info("the node works with both siblings again")
+		p.dropPromise()
 	}
 }
 

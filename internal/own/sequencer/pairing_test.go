@@ -398,3 +398,17 @@ func TestPlannedRestartRightAfterASiblingsDiskHangsNeedsNothingFromIt(t *testing
 		}
 	}
 }
+
+func TestPartnerIsReleasedBeforeTheThirdNodeIsReady(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, partner, third := c.getRoles()
+	c.isolate(third)
+	c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired && partner.Status().IsPaired })
+	leader.setSyncDuration(time.Second) // It takes that long to delete its voucher.
+	c.links.Heal()
+	c.waitUntil("the third node", third.isReady)
+	leader.kill()
+	c.clock.RunFor(3 * time.Second)
+	c.waitUntil("two ready nodes", func() bool { return partner.isReady() && third.isReady() })
+	third.appendRecords(1)
+}
