@@ -25,6 +25,10 @@ const (
 	// A leader yields to a follower that has reached the third node for unreachedTicks while it has not. That exceeds
 	// the time by which two links to one node differ in their timeouts, and in their reconnections.
 	unreachedTicks = 20
+	// A follower does not offer that within recentHangTicks of a hanging write, and each yield doubles the wait up to
+	// maxReachBackoff times. Their sum leaves an erasure time to reach the third node within 60 s.
+	recentHangTicks = 100
+	maxReachBackoff = 3
 	// Each yield doubles the node's wait, up to maxYieldBackoff times, so that leadership does not circle among nodes
 	// that leading makes slow. After backoffDecayTicks without being slow it forgets one doubling.
 	maxYieldBackoff   = 8
@@ -43,8 +47,7 @@ type balancer struct {
 	yieldCount     int
 	lastSlowTick   uint64
 	// reachBackoff doubles unreachedTicks, until the node has links to both siblings or to neither.
-	reachBackoff       int
-	isYieldingForReach bool
+	reachBackoff int
 }
 
 func (b *balancer) handleReport(peer *sibling, report *clusterwire.DelayReport) {
@@ -59,7 +62,7 @@ func (b *balancer) sendReport(leader *sibling) {
 		leader.send(&clusterwire.DelayReport{
 			ProcessingDelay: min(max(delay, 0), clusterwire.MaxDuration),
 			SyncDuration:    min(max(b.consensus.writeLatency, 0), clusterwire.MaxDuration),
-			ReachesThird:    b.consensus.siblings.getOther(leader).isAdmitted,
+			ReachesThird:    b.consensus.siblings.getOther(leader).isAdmitted && !b.consensus.hasHungRecently(),
 		})
 	}
 }
@@ -112,12 +115,6 @@ func (b *balancer) compareReach(follower *sibling) int {
 
 // yieldToReachThird keeps one cut link from leaving a follower without entries, and so without erasures.
 func (b *balancer) yieldToReachThird(successor *sibling) {
-	if b.isYieldingForReach && b.consensus.getTransferee() == nil {
-		b.isYieldingForReach = false
-		if b.reachBackoff++; !b.consensus.isLeader() {
-			b.reachBackoff = maxYieldBackoff // If leadership returns during this cut, that node cannot keep it.
-		}
-	}
 	if b.consensus.siblings[0].isAdmitted == b.consensus.siblings[1].isAdmitted {
 		b.unreachedTicks, b.reachBackoff = 0, 0
 	}
@@ -125,10 +122,10 @@ func (b *balancer) yieldToReachThird(successor *sibling) {
 	case !b.consensus.isLeader() || successor != nil && b.compareReach(successor) <= 0:
 		b.unreachedTicks = 0
 	case successor == nil: // A follower with a busy disk reports only at the start of each write.
-	case b.unreachedTicks < unreachedTicks<<min(b.reachBackoff, maxYieldBackoff):
+	case b.unreachedTicks < unreachedTicks<<b.reachBackoff:
 		b.unreachedTicks++
 	case b.consensus.getTransferee() == nil:
-		b.unreachedTicks, b.isYieldingForReach = 0, true
+		b.unreachedTicks, b.reachBackoff = 0, min(b.reachBackoff+1, maxReachBackoff)
 		b.election.startTransfer(successor, "a sibling reaches the third node")
 	}
 }

@@ -45,6 +45,9 @@ type consensus struct {
 	writeStartTick                    uint64
 	// slowWriteTicks sums the latest writes that each took maxWriteTicks or more, since the last that took less.
 	slowWriteTicks uint64
+	// isLastWriteHanging is set if the last write took hangingWriteTicks, and hangEndTick is the end of the last that did.
+	isLastWriteHanging bool
+	hangEndTick        uint64
 
 	syncCount uint64
 	// writeLatency is the smoothed time of a write, including the wait for a thread.
@@ -262,6 +265,9 @@ func (c *consensus) runWrite(write *raftlog.Write) {
 		c.syncCount++
 		c.writeLatency += (c.Executor.Now().Sub(offloadedAt) - c.writeLatency) / smoothing
 		c.Log.EndWrite()
+		if c.isLastWriteHanging = c.getWriteTicks() >= hangingWriteTicks; c.isLastWriteHanging {
+			c.hangEndTick = c.Executor.TickCount()
+		}
 		c.slowWriteTicks = c.getStallTicks()
 		if !c.isDiskHanging() {
 			c.slowWriteTicks = 0
@@ -285,6 +291,11 @@ func (c *consensus) getStallTicks() uint64 { return c.slowWriteTicks + c.getWrit
 
 // isDiskHanging reports that the node can neither acknowledge entries nor answer a sibling's recovery.
 func (c *consensus) isDiskHanging() bool { return c.getWriteTicks() >= maxWriteTicks }
+
+// hasHungRecently reports that the node would probably yield again for its fsync, if it led.
+func (c *consensus) hasHungRecently() bool {
+	return c.isLastWriteHanging || c.hangEndTick > 0 && c.Executor.TickCount() < c.hangEndTick+recentHangTicks
+}
 
 // isWritingResponses reports whether a vote or an acknowledgement waits for the disk.
 func (c *consensus) isWritingResponses() bool {

@@ -284,6 +284,6 @@ type HeadsAnswer struct{ Frontier block.Frontier }
 // DelayReport tells the leader how fast a follower that could lead is.
 type DelayReport struct {
 	ProcessingDelay, SyncDuration time.Duration
-	// ReachesThird reports that the sender has a link to the third node.
+	// ReachesThird reports that the sender has a link to the third node, and that its fsync has not hung lately.
 	ReachesThird bool
 }

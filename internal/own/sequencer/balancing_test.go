@@ -236,3 +236,17 @@ func TestLeadershipMovesToAMiddleNodeWhoseDiskIsAlwaysBusy(t *testing.T) {
 	c, middle, far := startCutBesideSlowMiddle(t, 600*time.Millisecond, 50*time.Millisecond)
 	c.waitUntil("the middle node to lead", func() bool { return c.findLeader() == middle && far.isReady() })
 }
+
+func TestLeadershipReturnsToAMiddleNodeAfterEachHangOfItsDisk(t *testing.T) {
+	t.Parallel()
+	c, middle, far := startCutBesideSlowMiddle(t, 0, 500*time.Millisecond)
+	for hangCount := range 6 {
+		if !c.clock.RunUntil(50*time.Second, func() bool { return c.findLeader() == middle && far.isReady() }) {
+			t.Fatalf("the middle node does not lead after %d hangs", hangCount)
+		}
+		c.clock.Schedule(0, func() { middle.loop.SetJobsHanging(true) })
+		c.clock.Schedule(3*time.Second, func() { middle.loop.SetJobsHanging(false) })
+		middle.startAppend(c.newRequest())
+		c.clock.RunFor(5 * time.Second)
+	}
+}
