@@ -44,8 +44,9 @@ type balancer struct {
 
 	slowTicks      int
 	unreachedTicks int
-	yieldCount     int
-	lastSlowTick   uint64
+	// slowYieldCount and unreadyYieldCount double the wait for a yield of their own kind.
+	slowYieldCount, unreadyYieldCount int
+	lastSlowTick                      uint64
 	// reachBackoff doubles unreachedTicks, until the node has links to both siblings or to neither.
 	reachBackoff int
 }
@@ -133,7 +134,7 @@ func (b *balancer) yieldToReachThird(successor *sibling) {
 func (b *balancer) tick() {
 	if b.Executor.TickCount() >= b.lastSlowTick+backoffDecayTicks {
 		b.lastSlowTick = b.Executor.TickCount()
-		b.yieldCount = max(b.yieldCount-1, 0)
+		b.slowYieldCount, b.unreadyYieldCount = max(b.slowYieldCount-1, 0), max(b.unreadyYieldCount-1, 0)
 	}
 	ownDelay, isAvailable := b.Application.GetLoad()
 	successor := b.consensus.findFastestFollower()
@@ -145,14 +146,16 @@ func (b *balancer) tick() {
 	}
 	b.slowTicks++
 	b.lastSlowTick = b.Executor.TickCount()
-	if b.slowTicks < slowLeaderTicks<<b.yieldCount || b.consensus.getTransferee() != nil {
+	yieldCount, reason := &b.slowYieldCount, "a sibling is faster"
+	if !b.Application.HasKeyAndSpace() {
+		yieldCount, reason = new(0), "it has no usable signing key, or is low on disk space" // Leading causes neither.
+	} else if !isAvailable {
+		yieldCount, reason = &b.unreadyYieldCount, "it is not ready"
+	}
+	if b.slowTicks < slowLeaderTicks<<*yieldCount || b.consensus.getTransferee() != nil {
 		return
 	}
 	b.slowTicks = 0
-	b.yieldCount = min(b.yieldCount+1, maxYieldBackoff)
-	reason := "a sibling is faster"
-	if !isAvailable {
-		reason = "it is not ready, or low on disk space"
-	}
+	*yieldCount = min(*yieldCount+1, maxYieldBackoff)
 	b.election.startTransfer(successor, reason)
 }

@@ -58,8 +58,12 @@ func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit 
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil && !a.space.isLow[a.space.selfIndex]
-	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.receipts.keys.hasNextSigner() && isGraphAdvancing
+	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil
+	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.HasKeyAndSpace() && isGraphAdvancing
+}
+
+func (a application) HasKeyAndSpace() bool {
+	return a.receipts.keys.hasNextSigner() && !a.space.isLow[a.space.selfIndex]
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

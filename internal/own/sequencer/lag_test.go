@@ -69,3 +69,18 @@ func TestLeaderThatRebuildsItsIndexesYieldsAfterAJointRestart(t *testing.T) {
 	}
 	first.appendRecords(1)
 }
+
+func TestLeaderWithoutASigningKeyYieldsAsSoonEachTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for round := range 12 {
+		c.clock.RunFor(time.Second)
+		leader := c.findLeader()
+		leader.keyring.SetKeys()
+		if !c.clock.RunUntil(2*time.Second, func() bool { return c.findLeader() != leader }) {
+			t.Fatalf("round %d: the node without a key leads after 2 s", round)
+		}
+		leader.keyring.SetKeys(c.watchKey(c.member.SigningKey, c.member.Credential))
+		c.waitUntilReady()
+	}
+}
