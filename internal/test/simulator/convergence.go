@@ -62,11 +62,12 @@ func (s *Simulation) WaitForAcknowledgment(records ...*Record) {
 // ready, exposes every honest block that is exposed or acknowledged now, and
 // holds a proof against every member that one of them can convict now.
 func (s *Simulation) WaitForSync() {
-	heads, accusations := s.listHonestHeads(), s.listAccusations()
+	heads, listAccusations := s.listHonestHeads(), s.captureAccusations()
 	s.WaitUntil(SyncTimeout, "convergence", func() error {
 		if err := s.findUnreadyNode(); err != nil {
 			return err
 		}
+		accusations := listAccusations()
 		for _, node := range s.ListHonestNodes() {
 			node.inspectBlocks()
 			for _, head := range heads {
@@ -115,17 +116,33 @@ type accusation struct {
 	isConvicted bool
 }
 
-func (s *Simulation) listAccusations() (accusations []accusation) {
-	for _, index := range s.config.Dishonest {
-		next := accusation{member: s.Organizations[index].ID}
-		for _, node := range s.ListHonestNodes() {
-			next.heads = append(next.heads, node.exposure.Frontier().HeadsOf(next.member)...)
-			// A disk from before a restore shows nothing before its node is ready, and its operator may empty it.
-			next.isConvicted = next.isConvicted || !node.isFromBeforeRestore && slices.Contains(node.promisedProofs, next.member)
-		}
-		accusations = append(accusations, next)
+// captureAccusations returns a function that lists what the nodes hold now. It leaves out a disk from before a restore
+// once its operator has emptied it, as the node asks, since that disk has shown nothing to a client.
+func (s *Simulation) captureAccusations() (list func() []accusation) {
+	var additions []func([]accusation)
+	for _, node := range s.ListHonestNodes() {
+		frontier, proofs := slices.Clone(node.exposure.Frontier()), slices.Clone(node.promisedProofs)
+		isDiscarded, lossCount := node.isFromBeforeRestore, node.dataLossCount
+		additions = append(additions, func(accusations []accusation) {
+			if isDiscarded && node.dataLossCount != lossCount {
+				return
+			}
+			for index := range accusations {
+				next := &accusations[index]
+				next.heads = append(next.heads, frontier.HeadsOf(next.member)...)
+				next.isConvicted = next.isConvicted || slices.Contains(proofs, next.member)
+			}
+		})
 	}
-	return accusations
+	return func() (accusations []accusation) {
+		for _, index := range s.config.Dishonest {
+			accusations = append(accusations, accusation{member: s.Organizations[index].ID})
+		}
+		for _, add := range additions {
+			add(accusations)
+		}
+		return accusations
+	}
 }
 
 // mustConvict reports whether an honest node had a proof against the member, or
