@@ -172,6 +172,9 @@ func (s *Source) HandlePack(message *wire.Pack) error {
 func (s *Source) HandleEnd(message *wire.FetchEnd) {
 	if s.fetch != nil && s.fetch.id == message.FetchID {
 		s.fetch.hasEnded = true
+		if message.IsIncomplete {
+			s.fetch.digest = s.fetchedDigest // No lead shows what is missing of the barred members.
+		}
 	}
 }
 

@@ -227,11 +227,12 @@ func (r *response) sendFrames(clock uint64) error {
 }
 
 func (s *Server) endResponse(current *response, cause error) {
-	if !errors.Is(cause, io.EOF) {
+	end := &wire.FetchEnd{FetchID: current.request.FetchID, IsIncomplete: !errors.Is(cause, io.EOF)}
+	if end.IsIncomplete {
 		s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", cause)
 	}
 	s.removeResponse(current.link)
-	current.link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: current.request.FetchID}))
+	current.link.SendBulk(wire.Append(nil, end))
 }
 
 func (s *Server) startSelection(current *response, count int) {

@@ -33,8 +33,11 @@ type recordingLink struct {
 	packs      [][]byte
 	fragments  []byte
 	hasEnded   bool
+	end        *wire.FetchEnd
 	advertised map[block.MemberID]uint64
 }
+
+func (l *recordingLink) Peer() network.Peer { return network.Peer{} }
 
 func (l *recordingLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 
@@ -46,7 +49,7 @@ func (l *recordingLink) SendBulk(frame []byte) {
 	case *wire.PackFragment:
 		l.fragments = append(l.fragments, message.Data...)
 	case *wire.FetchEnd:
-		l.hasEnded = true
+		l.hasEnded, l.end = true, message
 	}
 }
 
@@ -259,5 +262,35 @@ func TestReplacedRequestsOfOneLinkRunOneSelectionJob(t *testing.T) {
 	}
 	if s.RunFor(time.Second); len(link.packs) != 1 {
 		t.Errorf("the last request gets %d packs, expected 1", len(link.packs))
+	}
+}
+
+func TestFetchThatEndsAtACorruptRecordDoesNotCoverTheBarredMembers(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		s, disk := newTestServer(t, members.ID, members.Roster.Settings()), simdisk.New(0)
+		options := blockstore.Options{FS: disk.FS(), Directory: "graph", NetworkID: members.ID, SegmentBytes: 20_000}
+		store, chain := must(blockstore.Open(options)), members.Members[0].NewChain()
+		for range 4 {
+			must(0, errors.Join(store.Append(extendLargeGroup(chain), scheduler.Epoch), store.Flush(), store.Sync()))
+		}
+		must(0, store.Close())
+		store = must(blockstore.Open(options))
+		defer store.Close()
+		if isCorrupt {
+			disk.ZeroRange("graph/00000001.log", 4<<10, 4<<10)
+		}
+		s.Server = NewServer(s.NewLoop(), store.Committed(), members.Roster.Settings(), 3, slog.New(slog.DiscardHandler))
+		link := s.startFetch(1 << 24)
+		if !s.RunUntil(time.Minute, func() bool { return link.hasEnded }) {
+			t.Fatal("the response has not ended")
+		}
+
+		fetcher, now := newFetcherWithLeads(0), time.Unix(1e9, 0)
+		source := fetcher.sources[0]
+		source.fetch = &fetch{id: link.end.FetchID, digest: block.Hash{1}, progressAt: now}
+		source.HandleEnd(link.end)
+		if fetcher.advanceFetch(source, now); source.fetch != nil || (source.fetchedDigest == block.Hash{1}) == isCorrupt {
+			t.Errorf("with isCorrupt %t, fetchedDigest is %s", isCorrupt, source.fetchedDigest)
+		}
 	}
 }

@@ -332,7 +332,10 @@ func (m *Pack) code(c *codec) {
 
 func (m *PackFragment) code(c *codec) { (*Pack)(m).code(c) }
 
-func (m *FetchEnd) code(c *codec) { c.CodeInteger(&m.FetchID) }
+func (m *FetchEnd) code(c *codec) {
+	c.CodeInteger(&m.FetchID)
+	c.CodeBool(&m.IsIncomplete)
+}
 
 func (m *RestoreRequest) code(c *codec) {
 	c.CodeInteger(&m.First)

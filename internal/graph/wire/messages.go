@@ -294,7 +294,11 @@ type PackFragment struct {
 }
 
 // FetchEnd follows a fetch's last pack.
-type FetchEnd struct{ FetchID uint64 }
+type FetchEnd struct {
+	FetchID uint64
+	// IsIncomplete reports that the source could not read the remaining blocks.
+	IsIncomplete bool
+}
 
 // RestoreRequest asks for blocks that the sender has lost to disk corruption.
 type RestoreRequest struct {

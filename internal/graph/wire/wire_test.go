@@ -65,7 +65,7 @@ func listSampleMessages() []Message {
 		&HolderAnswer{Serial: 2, AreDurable: []bool{true, false}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&FetchCancel{FetchID: 1},
-		&FetchEnd{FetchID: 1},
+		&FetchEnd{FetchID: 1, IsIncomplete: true},
 		&RestoreRequest{First: 1, Last: id},
 		&RestoreReply{Request: RestoreRequest{1, id}, Ranges: []block.Range{signed}},
 		&Pack{FetchID: 1, Data: []byte{1, 2, 3}},
