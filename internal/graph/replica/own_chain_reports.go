@@ -49,6 +49,11 @@ func (r *Replica) countExpectedPeers() int {
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
 func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
 
+// GetPendingSequence returns the last block of creator that the node has received, stored or not. It runs on the loop.
+func (r *Replica) GetPendingSequence(creator block.MemberID) uint64 {
+	return r.gate.Tail(creator).Sequence
+}
+
 // hasEarlierPendingRanges reports whether the gate still holds ranges of the recipient's organization from before the
 // link. Progress omits them, so after a restore that organization would sign their sequences again.
 func (r *Replica) hasEarlierPendingRanges(recipient *connection) bool {

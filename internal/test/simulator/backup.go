@@ -76,6 +76,10 @@ func (o *Organization) findSpreadSequence() (sequence uint64) {
 			if other != o && node.process != nil {
 				sequence = max(sequence, node.Core().Store.Committed().Head(o.ID).Sequence)
 			}
+			// An honest peer reports what waits in its gate, but a dishonest one can convict with it.
+			if !other.isHonest && node.process != nil {
+				sequence = max(sequence, node.Core().Replica.GetPendingSequence(o.ID))
+			}
 		}
 	}
 	return sequence
