@@ -106,6 +106,9 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	request := &wire.FetchRequest{FetchID: current.id, Credit: uint64(current.credit), Forked: f.options.Host.ListBarred()}
 	if source.neighbor.IsSibling() {
 		request.Held = f.listHeld(request.Forked)
+		if !slices.Equal(source.requestedBarred, request.Forked) {
+			source.requestedBarred, source.fetchedDigest = slices.Clone(request.Forked), block.Hash{}
+		}
 	} else {
 		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
 		request.Limits = f.listLimits(source)

@@ -98,6 +98,8 @@ type Source struct {
 	fetch    *fetch
 	// fetchedDigest is the State.BarredDigest that the last complete fetch covered.
 	fetchedDigest block.Hash
+	// requestedBarred is FetchRequest.Forked of the last request. A source skips the others' blocks by their sequence.
+	requestedBarred []block.MemberID
 	// refusedCreators had ranges in the source's packs that nobody paid for. They are left
 	// out until a fetch completes, or they would precede the other blocks in every fetch.
 	refusedCreators []block.MemberID
@@ -213,10 +215,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			isBusy = true
 			continue
 		}
-		digest := source.State.BarredDigest
-		hasOtherBranches := source.neighbor.IsSibling() && digest != source.fetchedDigest &&
-			digest != f.options.Host.BarredDigest()
-		if !hasOtherBranches && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
+		if !f.hasOtherBranches(source) && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
 			source.checkedAt = time.Time{}
 			continue
 		}
@@ -236,6 +235,13 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		f.startFetch(best, now)
 	}
 	return isBusy
+}
+
+// hasOtherBranches reports that source is a sibling that may hold blocks of barred members which no fetch has covered.
+func (f *Fetcher) hasOtherBranches(source *Source) bool {
+	digest := source.State.BarredDigest
+	return source.neighbor.IsSibling() && digest != f.options.Host.BarredDigest() &&
+		(digest != source.fetchedDigest || !slices.Equal(source.requestedBarred, f.options.Host.ListBarred()))
 }
 
 // removeShortLeads removes the peers that have far less to offer than others, such as those that are catching up too.

@@ -84,3 +84,28 @@ func TestOnlyAPackThatWaitsForTheNodeDelaysAnotherFetch(t *testing.T) {
 		t.Error("another fetch may start while a pack has waited for 50 ms")
 	}
 }
+
+type siblingLink struct{ silentLink }
+
+func (siblingLink) Peer() network.Peer { return network.Peer{Member: block.MemberID{1}, NodeIndex: 1} }
+
+type barredHost struct {
+	Host
+	members []block.MemberID
+}
+
+func (h *barredHost) ListBarred() []block.MemberID { return h.members }
+func (*barredHost) BarredDigest() block.Hash       { return block.Hash{} }
+
+func TestFetchFromBeforeAConvictionDoesNotCoverThatMembersBranches(t *testing.T) {
+	fetcher, host := newFetcherWithLeads(), new(barredHost)
+	fetcher.options.Host = host
+	source := fetcher.AddSource(siblingLink{}, fetcher.options.Table.AddNeighbor(siblingLink{}, discardingOutbox{}))
+	source.State.BarredDigest, source.fetchedDigest = block.Hash{1}, block.Hash{1}
+	if fetcher.hasOtherBranches(source) {
+		t.Error("a complete fetch is repeated")
+	}
+	if host.members = []block.MemberID{{2}}; !fetcher.hasOtherBranches(source) {
+		t.Error("no fetch follows the conviction")
+	}
+}
