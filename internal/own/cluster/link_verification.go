@@ -10,7 +10,8 @@ import (
 // looks open proves nothing after a suspension, so it takes a round trip.
 type linkVerifier struct {
 	*Options
-	siblings siblings
+	siblings  siblings
+	consensus *consensus
 	// round and ownHead are the graph's last request, and answeredRound the last that a sibling has confirmed.
 	round, answeredRound uint64
 	ownHead              block.ID
@@ -34,19 +35,20 @@ func (v *linkVerifier) querySiblings() {
 }
 
 // handleQuery does not go by the logs alone, since Raft extends a short one into the new history. Only an unconfirmed
-// chain may lack the block: it has yet to apply or adopt it, and signs nothing meanwhile.
+// chain may lack the block: it has yet to adopt it, and signs nothing meanwhile. That chain must be current, since one
+// that a starting node has not applied yet contradicts nothing.
 func (v *linkVerifier) handleQuery(peer *sibling, query *clusterwire.HistoryQuery) error {
 	isHeld, isContradicted, err := v.Application.CompareBlock(query.OwnHead)
-	mayFollow := !isContradicted && !v.Application.GetChainState().IsConfirmed &&
+	mayFollow := !isContradicted && !v.Application.GetChainState().IsConfirmed && v.consensus.isCaughtUp &&
 		getHistory(query.LastTerm) == getHistory(v.Log.Last().Term)
 	if err == nil && (isHeld || mayFollow) {
-		peer.send(&clusterwire.HistoryAnswer{Round: query.Round})
+		peer.send(&clusterwire.HistoryAnswer{Round: query.Round, IsConditional: !isHeld, ChainHead: v.Application.GetHead()})
 	}
 	return err
 }
 
 func (v *linkVerifier) handleAnswer(answer *clusterwire.HistoryAnswer) {
-	if answer.Round <= v.round {
+	if answer.Round <= v.round && (!answer.IsConditional || v.Application.MayGraphContinue(answer.ChainHead)) {
 		v.answeredRound = max(v.answeredRound, answer.Round)
 		v.Graph.ConfirmLinks(answer.Round)
 	}

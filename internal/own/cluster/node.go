@@ -74,6 +74,10 @@ type Application interface {
 
 	// CompareBlock reports whether the applied entries hold an own block, or another at its sequence.
 	CompareBlock(id block.ID) (isHeld, isContradicted bool, _ error)
+	// GetHead returns the last block of the applied entries.
+	GetHead() block.ID
+	// MayGraphContinue reports whether the graph holds the own block head, and is not known to be discarded.
+	MayGraphContinue(head block.ID) bool
 
 	// HandleRecoveryAnswer receives the GetChainState of each sibling on whose answer the node starts.
 	HandleRecoveryAnswer(state clusterwire.ChainState) error
@@ -187,7 +191,7 @@ func Open(options Options) (*Node, error) {
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.recovery.holdGraph()
-	n.verifier = &linkVerifier{Options: n.options, siblings: n.siblings}
+	n.verifier = &linkVerifier{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	options.Graph.SetLinkVerifier(n.verifier.request)
 	n.record.onWritten = n.fence.announce
 	n.reportExcludedSiblings()

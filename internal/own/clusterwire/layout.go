@@ -215,7 +215,11 @@ func (m *HistoryQuery) code(c *binenc.Codec) {
 	codeCounters(c, &m.LastTerm)
 }
 
-func (m *HistoryAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+func (m *HistoryAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	c.CodeBool(&m.IsConditional)
+	codeOwnHead(c, &m.ChainHead)
+}
 
 func codeOwnHead(c *binenc.Codec, id *block.ID) {
 	c.CodeArray(id.Creator[:])

@@ -203,7 +203,12 @@ type HistoryQuery struct {
 }
 
 // HistoryAnswer is the positive answer to the HistoryQuery of Round.
-type HistoryAnswer struct{ Round uint64 }
+type HistoryAnswer struct {
+	Round uint64
+	// IsConditional reports an unconfirmed chain that lacks the block, and ends at ChainHead.
+	IsConditional bool
+	ChainHead     block.ID
+}
 
 // BarrierQuery asks for the receiver's term on behalf of linearizable reads.
 type BarrierQuery struct{ Round uint64 }

@@ -73,6 +73,13 @@ func (a application) CompareBlock(id block.ID) (isHeld, isContradicted bool, _ e
 	return isHeld, !isHeld && id.Sequence > 0 && id.Sequence <= a.chain.Head().Sequence, err
 }
 
+func (a application) GetHead() block.ID { return a.chain.Head() }
+
+func (a application) MayGraphContinue(head block.ID) bool {
+	isHeld, _ := a.confirmer.store.Committed().WithArchiveBudget().Contains(head)
+	return a.confirmer.alarm == "" && (isHeld || head.Sequence == 0)
+}
+
 func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
 	return a.confirmer.recordSiblingState(state)
 }

@@ -378,7 +378,8 @@ func TestOnlyDiskWithDataSurvivesAWipeAfterAnOverriddenBootstrap(t *testing.T) {
 func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 	t.Parallel()
 	// The chain after the restore is shorter than the discarded one, or longer.
-	for _, appendCount := range []int{1, 5} {
+	for index := range 16 {
+		appendCount, restartDelay := []int{1, 5}[index%2], time.Duration(index/2)*300*time.Millisecond
 		s := startScenario(t, Config{OrganizationCount: 2})
 		o, lagging := s.Organizations[0], s.Organizations[0].Nodes[2]
 		backup := o.takeMarkedBackup()
@@ -414,6 +415,12 @@ func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 			s.cluster.Connect(lagging.peer, node.peer, false)
 		}
 		lagging.SetPaused(false)
+		// A sibling that starts has applied nothing, and contradicts nothing.
+		for _, delay := range []time.Duration{restartDelay, 5 * time.Second} {
+			s.Clock.RunFor(delay)
+			restored[0].Kill()
+			restored[0].Start()
+		}
 		s.Clock.RunFor(20 * time.Second)
 		if links := lagging.Core().Replica.Status().Links; len(links) > 0 || lagging.Core().Sequencer.Status().Alarm == "" {
 			t.Fatalf("%v has the links %v, expected none and an alarm\n%s", lagging, links, s.describeNodes())
