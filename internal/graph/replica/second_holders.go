@@ -90,7 +90,11 @@ func newSecondHolders(loop eventloop.Loop, durable blockstore.View, links *linkS
 func (r *Replica) SetExcludedSiblings(mask uint32, processIDs [network.NodeCount]uint64) {
 	if *r.secondHolders.admission.Load() != (siblingAdmission{mask, processIDs}) {
 		r.secondHolders.admission.Store(&siblingAdmission{mask, processIDs})
-		r.post(r.secondHolders.askSiblings)
+		r.post(func() {
+			r.secondHolders.askSiblings()
+			siblings, _ := r.links.partition()
+			r.frontiers.retryNow(siblings)
+		})
 	}
 }
 

@@ -79,6 +79,14 @@ func (f *siblingFrontiers) addRequest(sibling *connection, request frontierReque
 	f.sendMessages(sibling)
 }
 
+// retryNow ends the delay before the queries that the siblings have answered without use.
+func (f *siblingFrontiers) retryNow(siblings []*connection) {
+	for _, sibling := range siblings {
+		sibling.frontiers.retryAt, sibling.frontiers.retryDelay = time.Time{}, 0
+		f.sendMessages(sibling)
+	}
+}
+
 func (f *siblingFrontiers) sendMessages(sibling *connection) {
 	if f.queueMessages(sibling) {
 		sibling.flush()
