@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,10 +45,9 @@ func newScope(creators ...block.MemberID) scope {
 
 // awaitSiblingFrontier returns "unavailable" unless a later lookup may give a negative answer within selected.
 func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) error {
-	if err := s.waitForRecovery(ctx); err != nil {
-		return err
-	}
-	if err := s.checkRestoredDocuments(); err != nil {
+	// The wait for a peer outlasts that for the siblings, so it is the one to name.
+	recoveryErr := s.waitForRecovery(ctx)
+	if err := cmp.Or(s.checkRestoredDocuments(), recoveryErr); err != nil {
 		return err
 	}
 	timeout := barrierTimeout
