@@ -5,6 +5,6 @@
   was answered meanwhile was erased 75 s later, while open.
 - **Cause.** The progress was keyed by a part of the request, renewed without advancing, and never dropped.
 - **Fix.** It belongs to the whole request, ends with the request's final result, and expires a minute after it last advanced.
-- **Test.** decisions `TestProgressOfACheckServesOnlyItsOwnRequest`.
+- **Test.** decisions `TestProgressOfACheckServesOnlyItsOwnRequest`, `TestProgressOfACheckExpiresUnlessItAdvances`.
 - **Failed attempts.** None.
 - **Cost.** None.

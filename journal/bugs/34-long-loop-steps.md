@@ -10,6 +10,7 @@
   pages. The sequencer checks its files' paths at each tick. A loop syncs only to set or clear the restore mark, and just before
   the node reopens.
 - **Test.** `TestLoopDoesNotWaitForASegmentThatIsBeingRewritten`. `lace_long_steps_total` and the logged stack show any other.
+  The known issue `slow_write_blocks_event_loop.py` shows the write.
 - **Failed attempts.** None. The write was not moved off the loop: no block is exposed before its fsync, which the same disk
   delays.
 - **Cost.** None.
