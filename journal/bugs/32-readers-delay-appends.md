@@ -20,3 +20,6 @@
   from 235 to 165 MiB. The read rate had seemed to fall from 50,000 to 32,000 per run with the fix of 340. Side by side, that fix
   costs about 7% of CPU time per read (medians of 280 and 300 µs); the rest was the machine's load, under which one binary took
   270 to 510 µs.
+- **On many cores** the first fix had no effect: the median was 920 and 1,130 ms in two runs, and is now 35 and 49 ms. There the read
+  rate of 4,000 readers on one connection fell by a third, and memory rose from 105 to 180 MiB, since the backlog is now open streams,
+  which net/http's write scheduler scans. With 256 readers the rate fell by 3 and 19% on many cores, and rose by 7 and 12% on one.
