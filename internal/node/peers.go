@@ -73,7 +73,7 @@ func selectPeers(mesh *config.Mesh, self block.MemberID, members *roster.Roster)
 	}
 	for _, override := range mesh.Peers {
 		// An unknown member may be admitted later; Setup.Check reports it.
-		if member, err := members.FindMember(override.Member); err == nil {
+		if member, err := members.FindLatestMember(override.Member); err == nil {
 			selected[member] = override
 		}
 	}

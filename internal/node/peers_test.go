@@ -10,6 +10,8 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 // createNetwork returns 12 organizations, of which the first has no endpoints.
@@ -96,5 +98,22 @@ func TestSiblingThatDialsThePublicPortIsCalledBack(t *testing.T) {
 		if actual := siblings[0].CallbackAddress; actual != test.expected {
 			t.Errorf("the callback address for %+v is %q, expected %q", test.mesh, actual, test.expected)
 		}
+	}
+}
+
+func TestExplicitPeerFollowsAMemberThatIsAdmittedAgainWithoutARevocation(t *testing.T) {
+	keys := testnetwork.New(1, 3)
+	former, successor := keys.Members[1], keys.NewApplicant(3)
+	successor.Description.Name = former.Description.Name
+	admission := roster.Change{Admit: &roster.Admission{Member: successor.Description, Predecessor: &former.ID}}
+	members := testnetwork.Must(keys.Roster.Apply(keys.Amend(keys.Roster, admission)))
+	mesh := &config.Mesh{Peers: []config.Peer{{Member: former.Description.Name}}}
+	expected, _ := members.Member(successor.ID)
+	selected := selectPeers(mesh, keys.Members[0].ID, members)
+	if _, isPeer := selected[expected]; !isPeer || len(selected) != 1 {
+		t.Errorf("the peers are %v, expected only %s", selected, successor.ID)
+	}
+	if _, err := members.FindMember(former.Description.Name); err == nil {
+		t.Error("a revocation by that name would select one of the two")
 	}
 }

@@ -99,7 +99,7 @@ func (s *Setup) Check(members *roster.Roster) error {
 		problems = append(problems, fmt.Errorf("api.certificate %w", err))
 	}
 	for i, peer := range s.mesh.Peers {
-		if member, err := members.FindMember(peer.Member); err != nil {
+		if member, err := members.FindLatestMember(peer.Member); err != nil {
 			problems = append(problems, fmt.Errorf("mesh.peers[%d].member: %w", i, err))
 		} else if member.ID == s.Self.Member {
 			problems = append(problems, fmt.Errorf("mesh.peers[%d].member %q is this node's own organization", i, peer.Member))
