@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // maxDrainBytes bounds what one callback of the loop takes from a link.
@@ -47,6 +48,8 @@ type session struct {
 	follower   followerState
 	// silentTicks count from its last message, while it leads or follows this node.
 	silentTicks int
+	// confirmedLast is the last entry in its latest answer to this node's recovery, or nil if that was unconfirmed.
+	confirmedLast *raftlog.Position
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// isStopping is set by its StopQuery, and stopAnswer is its latest answer to this node's.

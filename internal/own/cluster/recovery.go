@@ -36,6 +36,8 @@ type recovery struct {
 	// isOverridden accepts the answers of fewer than both siblings.
 	isOverridden bool
 	startTick    uint64
+	// startTarget covers what this node may have acknowledged before its start. Unlike getTarget, it never falls.
+	startTarget raftlog.Position
 	// partnerTicks count while isAwaitingPartner.
 	partnerTicks int
 	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
@@ -131,7 +133,7 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 		IsVolatile: !r.record.isDurable(),
 	}
 	answer.Term, _ = r.Log.GetVote()
-	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
+	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && (r.isComplete || r.isCoveredByThird(peer))
 	answer.HasNoData = !answer.Chain.IsConfirmed && !r.hasData()
 	if err := r.compareQueriedHead(peer, answer); err != nil {
 		return nil, err
@@ -143,12 +145,23 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 	return answer, err
 }
 
+// isCoveredByThird reports that the third node's answer to peer covers what this node's log still lacks, as it does for
+// good on a full disk. With a voucher, peer could start without that answer.
+func (r *recovery) isCoveredByThird(peer *sibling) bool {
+	third := r.siblings.getOther(peer).confirmedLast
+	return r.consensus.isStarted() && r.record.Voucher == raft.None && third != nil && !third.IsBefore(r.startTarget)
+}
+
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
 	if r.isComplete {
 		if answer.HasOwnHead {
 			r.releaseGraph()
 		}
 		return nil
+	}
+	peer.confirmedLast = nil
+	if answer.Chain.IsConfirmed {
+		peer.confirmedLast = new(answer.Last)
 	}
 	// Any answer covers what this node had acknowledged. Under load, the latest might never be reached.
 	if earlier := peer.answer; earlier != nil && earlier.Last.Term == answer.Last.Term {
@@ -260,6 +273,7 @@ func (r *recovery) adoptTerm() error {
 		vote = getRaftID(r.Self.NodeIndex)
 	}
 	r.Log.SetVote(term, vote)
+	r.startTarget = r.getTarget()
 	r.adoptPairing(partner)
 	return r.startConsensus(areSiblingsConfirmed)
 }

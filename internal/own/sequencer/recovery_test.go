@@ -424,3 +424,48 @@ func TestRestartOfAPartnerAndTheAbsentNodeNeedsNoPeers(t *testing.T) {
 		c.checkAcknowledged()
 	}
 }
+
+// startUnfinishedRecovery starts a node that lacks entries, and stops its disk once it takes part in Raft.
+func (n *node) startUnfinishedRecovery() {
+	n.start()
+	n.cluster.waitUntil("a term", func() bool { return n.Status().Term > 0 })
+	n.loop.SetJobsHanging(true)
+}
+
+func TestRestartBesideARecoveringNodeNeedsNoPeersIfTheThirdHoldsItsEntries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, restarted, recovering := c.getRoles()
+	recovering.kill()
+	leader.appendRecords(5)
+	recovering.startUnfinishedRecovery()
+	c.clock.RunFor(time.Second)
+	c.arePeersReachable = false
+	restarted.kill()
+	restarted.start()
+	c.waitUntil("two ready nodes", func() bool { return leader.isReady() && restarted.isReady() })
+	restarted.appendRecords(1)
+}
+
+func TestRestartBesideARecoveringNodeNeedsThePeersIfTheThirdLacksItsEntries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, lagging, recovering := c.getRoles()
+	leader.appendRecords(1)
+	c.clock.RunFor(time.Second)
+	leaderSnapshot, recoveringSnapshot := leader.disk.TakeSnapshot(), recovering.disk.TakeSnapshot()
+	lagging.isGateClosed = true
+	c.links.Disconnect(leader.peer, lagging.peer)
+	leader.appendRecords(5)
+	c.waitUntil("publication", func() bool { return c.getPublishedSequence() == 6 })
+	recovering.kill()
+	recovering.disk.Restore(recoveringSnapshot)
+	c.arePeersReachable = false
+	recovering.startUnfinishedRecovery()
+	leader.kill()
+	leader.disk.Restore(leaderSnapshot)
+	leader.start()
+	c.links.Connect(leader.peer, lagging.peer, false)
+	c.clock.RunFor(40 * time.Second)
+	lagging.checkWaiting("peers")
+}
