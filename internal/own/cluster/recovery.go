@@ -163,6 +163,11 @@ func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswe
 	if answer.Chain.IsConfirmed {
 		peer.confirmedLast = new(answer.Last)
 	}
+	// A second disk may have gone back. The target falls only once that sibling has started, and so has withdrawn the
+	// confirmation. Otherwise this node could finish without its entries, and sign their sequences again with the third.
+	if r.consensus.isStarted() && !peer.hello.IsStarted && peer.answer != nil && answer.Last.IsBefore(peer.answer.Last) {
+		return nil
+	}
 	// Any answer covers what this node had acknowledged. Under load, the latest might never be reached.
 	if earlier := peer.answer; earlier != nil && earlier.Last.Term == answer.Last.Term {
 		answer.Last.Index = min(answer.Last.Index, earlier.Last.Index)

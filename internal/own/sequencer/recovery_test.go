@@ -449,23 +449,30 @@ func TestRestartBesideARecoveringNodeNeedsNoPeersIfTheThirdHoldsItsEntries(t *te
 
 func TestRestartBesideARecoveringNodeNeedsThePeersIfTheThirdLacksItsEntries(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	leader, lagging, recovering := c.getRoles()
-	leader.appendRecords(1)
-	c.clock.RunFor(time.Second)
-	leaderSnapshot, recoveringSnapshot := leader.disk.TakeSnapshot(), recovering.disk.TakeSnapshot()
-	lagging.isGateClosed = true
-	c.links.Disconnect(leader.peer, lagging.peer)
-	leader.appendRecords(5)
-	c.waitUntil("publication", func() bool { return c.getPublishedSequence() == 6 })
-	recovering.kill()
-	recovering.disk.Restore(recoveringSnapshot)
-	c.arePeersReachable = false
-	recovering.startUnfinishedRecovery()
-	leader.kill()
-	leader.disk.Restore(leaderSnapshot)
-	leader.start()
-	c.links.Connect(leader.peer, lagging.peer, false)
-	c.clock.RunFor(40 * time.Second)
-	lagging.checkWaiting("peers")
+	for _, isDiskHanging := range []bool{true, false} {
+		c := startCluster(t, 1)
+		leader, lagging, recovering := c.getRoles()
+		leader.appendRecords(1)
+		c.clock.RunFor(time.Second)
+		leaderSnapshot, recoveringSnapshot := leader.disk.TakeSnapshot(), recovering.disk.TakeSnapshot()
+		lagging.isGateClosed = true
+		c.links.Disconnect(leader.peer, lagging.peer)
+		leader.appendRecords(5)
+		c.waitUntil("publication", func() bool { return c.getPublishedSequence() == 6 })
+		recovering.kill()
+		recovering.disk.Restore(recoveringSnapshot)
+		c.arePeersReachable = false
+		recovering.startUnfinishedRecovery()
+		recovering.loop.SetJobsHanging(isDiskHanging)
+		leader.kill()
+		leader.disk.Restore(leaderSnapshot)
+		leader.start()
+		// The rolled-back leader answers the recovery, but cannot start without the lagging node's answer.
+		c.clock.RunFor(5 * time.Second)
+		lagging.startAppend(c.newRequest())
+		c.clock.RunFor(5 * time.Second)
+		c.links.Connect(leader.peer, lagging.peer, false)
+		c.clock.RunFor(40 * time.Second)
+		lagging.checkWaiting("peers")
+	}
 }
