@@ -28,6 +28,8 @@ const (
 	Reads Class = 2
 	// Headers is the entries of the own chain's log without content.
 	Headers Class = 1
+	// PendingRecords is the leader's uncommitted records, which no erasure can pass once appends have stopped.
+	PendingRecords Class = 0
 )
 
 // Measurement is the state of a file system.

@@ -188,9 +188,12 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, leaderTerm, leaderCommit 
 // of the log. Until that is known, it takes those of the leader's term: an earlier one can have been committed long ago.
 func (t *spaceTracker) isInFlight(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
 	missingBytes, isKnown := t.countMissingBytes()
-	isShort := entry.GetTerm() == leaderTerm
+	isShort, class := entry.GetTerm() == leaderTerm, diskspace.Reads
+	if isShort {
+		class = diskspace.PendingRecords
+	}
 	if isKnown {
-		isShort = missingBytes <= maxInFlightBytes || t.budget.HasRoom(diskspace.Reads, missingBytes)
+		isShort = missingBytes <= maxInFlightBytes || t.budget.HasRoom(class, missingBytes)
 	}
 	return entry.GetIndex() > leaderCommit && isShort
 }

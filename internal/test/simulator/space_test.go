@@ -372,3 +372,24 @@ func TestBurstOfLargeAppendsStopsAtTheRoomOfEachDisk(t *testing.T) {
 		s.CheckFinalState()
 	}
 }
+
+func TestFullFollowersTakeTheRecordsInFlightIfTheyFitAtAll(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	stored, leader := o.appendAndWait(1)[0], o.FindLeader()
+	s.Clock.RunFor(time.Second)
+	// The leader admits the record before it learns that the followers are low.
+	for _, follower := range leader.listSiblings() {
+		follower.space.SetMeasurement(diskspace.Measurement{AvailableBytes: 4 << 20, ReserveBytes: 8 << 20, IsLow: true})
+	}
+	leader.Append([]*Record{o.NewRecord(3 << 20)}, func(bool) {})
+	s.Clock.RunFor(time.Second)
+	for _, follower := range leader.listSiblings() {
+		follower.setLowOnSpace(true)
+	}
+	s.Clock.RunFor(time.Second)
+	o.Erase(stored)
+	if s.Clock.RunFor(10 * time.Second); !stored.isErased {
+		t.Error("the erasure has failed")
+	}
+}
