@@ -160,7 +160,8 @@ const (
 	ChangeKind_CHANGE_KIND_ADDED ChangeKind = 1
 	// A verdict has arrived before the decision was closed.
 	ChangeKind_CHANGE_KIND_VERDICT ChangeKind = 2
-	// A conviction, a revocation or a block of such a member has changed the state.
+	// A conviction, a revocation or a block of such a member has changed the state. With an unchanged state, another
+	// record keeps the decision after a restore: store decision.record_id.
 	ChangeKind_CHANGE_KIND_REEVALUATED ChangeKind = 3
 	// An own record of a decision is erased. Only decision.record_id is set.
 	ChangeKind_CHANGE_KIND_ERASED ChangeKind = 4

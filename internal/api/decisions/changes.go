@@ -16,7 +16,8 @@ const (
 	Added ChangeKind = iota + 1
 	// Answered means that a verdict has arrived.
 	Answered
-	// Reevaluated means that a sanction, or a barred member's block, has changed the state.
+	// Reevaluated means that a sanction, or a barred member's block, has changed the state, or that another
+	// record keeps the decision after a restore.
 	Reevaluated
 	// Erased means that an own record of a decision is erased.
 	Erased
@@ -65,6 +66,11 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 		return nil, err
 	}
 	changes = compareDecisions(previous, current, visited.record, c.to.standing)
+	// The reader erases a decision by its record, so it must learn of one that has replaced a lost record.
+	if len(changes) == 0 && from != nil && !from.follows(s.self, visited.record.Sequence) {
+		current.Record = visited.record
+		changes = []Change{{Kind: Reevaluated, Decision: *current, PreviousState: current.State}}
+	}
 	for i := range changes {
 		changes[i].MayRepeat = mayRepeat || c.mayRepeatLostChange(&changes[i])
 	}

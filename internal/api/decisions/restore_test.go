@@ -141,13 +141,20 @@ func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {
 	}
 	n.receive(n.chains...)
 	changes, _ := n.readChanges(reader.cursor, 100)
-	if len(changes) != 2 || changes[0].MayRepeat || changes[1].MayRepeat {
-		t.Errorf("changes are %+v, expected the two verdicts after the restore", changes)
+	if len(changes) != 3 || slices.ContainsFunc(changes, func(change Change) bool { return change.MayRepeat }) ||
+		changes[0].Kind != Reevaluated || changes[0].PreviousState != changes[0].Decision.State ||
+		changes[1].Kind != Answered || changes[2].Kind != Answered {
+		t.Errorf("changes are %+v, expected a new record, and the two verdicts after the restore", changes)
 	}
 	for _, c := range []*consumer{reader, laterReader} {
 		c.expectState(n, before, decision.Committed)
 		c.expectState(n, after, decision.Committed)
 		c.expectState(n, own, decision.Approved)
+		for _, listed := range n.list(false) {
+			if c.records[listed.ID] != listed.Record {
+				t.Errorf("the watch has the record %s for %s, expected %s", c.records[listed.ID], listed.ID, listed.Record)
+			}
+		}
 	}
 }
 
