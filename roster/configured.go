@@ -14,8 +14,9 @@ func (r *Roster) SplitPendingReplacement() (_ *Roster, update []byte) {
 	if last == nil || !last.isRemoval() || last.ReplaceRootKey == nil {
 		return r, nil
 	}
+	newKey := memberKey{last.ReplaceRootKey.Member, last.ReplaceRootKey.RootKey}
 	isDependent := func(other *heldUpdate) bool {
-		return !other.IsAmendment() && other.getSlot().signer.member == last.ReplaceRootKey.Member ||
+		return other.UpdateEndpoints != nil && other.getSlot().signer == newKey ||
 			other.Vote != nil || slices.Contains(r.listDependencies(other.Amendment), last)
 	}
 	if slices.ContainsFunc(r.held, isDependent) {

@@ -180,7 +180,10 @@ func TestStartSpreadsNoConfiguredReplacementThatVoidsAnAmendment(t *testing.T) {
 	admission := roster.Change{Admit: &roster.Admission{Member: consortium.NewApplicant(5).Description}}
 	registry, completeWrites := openRegistry(t)
 	options := registry.options
-	options.Genesis = testnetwork.Must(consortium.Roster.PinAll([][]byte{replacement}))
+	// An update of the endpoints under the old key does not build on the replacement.
+	endpoints := roster.RootState{Member: state.Member, Endpoints: []string{"a:1", "b:1", "c:1"}}
+	move := sign(roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: endpoints}}, 2)
+	options.Genesis = testnetwork.Must(consortium.Roster.PinAll([][]byte{move, replacement}))
 	// The second copy has a spare signature.
 	for _, signerIndexes := range [][]int{{0, 1, 2}, {0, 1, 3}} {
 		testnetwork.Must(0, registry.Add(makeDocument(sign(admission, signerIndexes...))))
