@@ -43,7 +43,7 @@ func checkLines(source *segmentFile) (problem string, _ error) {
 		if err != nil {
 			return "", err
 		}
-		if isCorrupt(next.text) {
+		if errors.Is(checkLine(next.text), errCorruptLine) {
 			if damagedCount++; damagedCount == 1 {
 				firstOffset = next.offset
 			}

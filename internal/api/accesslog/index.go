@@ -34,8 +34,8 @@ const (
 // posting has the hash of an ID in its upper half, and the offset of a line that names it in its lower half.
 type posting uint64
 
-// corruptHash stands for the IDs of a corrupt line, which every search must report.
-const corruptHash uint32 = 0
+// damagedHash stands for the IDs of a torn or corrupt line, which every search must report.
+const damagedHash uint32 = 0
 
 func (p posting) getHash() uint32 { return uint32(p >> 32) }
 
@@ -129,8 +129,8 @@ func (x *index) findOffsets(source *segmentFile, id string) ([]int64, error) {
 		return x.findInTail(source, hash)
 	}
 	postings, err := x.readBucket(source, getBucket(hash))
-	corrupt, corruptErr := x.readBucket(source, getBucket(corruptHash))
-	if postings = append(postings, corrupt...); err != nil || corruptErr != nil {
+	damaged, damagedErr := x.readBucket(source, getBucket(damagedHash))
+	if postings = append(postings, damaged...); err != nil || damagedErr != nil {
 		// The postings serve this search even if a full disk keeps them from being saved.
 		postings, err = x.buildFile(source)
 	}
@@ -156,7 +156,7 @@ func (x *index) findInTail(source *segmentFile, hash uint32) ([]int64, error) {
 
 func selectOffsets(postings []posting, hash uint32) (offsets []int64) {
 	for _, candidate := range postings {
-		if candidate.getHash() == hash || candidate.getHash() == corruptHash {
+		if candidate.getHash() == hash || candidate.getHash() == damagedHash {
 			offsets = append(offsets, int64(uint32(candidate)))
 		}
 	}
@@ -172,8 +172,8 @@ func readPostings(source *segmentFile, offset int64) ([]posting, error) {
 		if err != nil {
 			return nil, err
 		}
-		if isCorrupt(next.text) {
-			postings = append(postings, posting(corruptHash)<<32|posting(next.offset))
+		if checkLine(next.text) != nil {
+			postings = append(postings, posting(damagedHash)<<32|posting(next.offset))
 		}
 		_, list, hasIDs := bytes.Cut(next.text, []byte(`"ids":["`))
 		if !hasIDs {

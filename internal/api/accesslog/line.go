@@ -57,17 +57,17 @@ func countUnwrittenBytes(file io.ReaderAt, size int64) (int, error) {
 	return len(tail) - len(written), nil
 }
 
-// isCorrupt reports whether decodeLine fails with errCorruptLine. It does not decode a line whose checksum matches.
-func isCorrupt(text []byte) bool {
+// checkLine returns the error of decodeLine. It does not decode a line whose checksum matches.
+func checkLine(text []byte) error {
 	if end := bytes.LastIndex(
 		text,
 		[]byte(checksumKey),
 	); end >= 0 &&
 		bytes.Equal(trimLine(text[end:]), formatEnding(text[:end])) {
-		return false
+		return nil
 	}
 	_, err := decodeLine(text)
-	return errors.Is(err, errCorruptLine)
+	return err
 }
 
 func trimLine(text []byte) []byte {

@@ -95,6 +95,9 @@ func TestTornLineIsReportedAndLaterEntriesSurvive(t *testing.T) {
 	if actions := readActions(t, log, ""); !slices.Equal(actions, expected) {
 		t.Errorf("actions = %q, expected %q", actions, expected)
 	}
+	if actions := readActions(t, log, formatID(1)); !slices.Equal(actions, expected[1:2]) {
+		t.Errorf("a search returns %q, expected the torn line", actions)
+	}
 }
 
 func TestEntriesSurviveAFailedSyncAndAPowerLoss(t *testing.T) {

@@ -58,7 +58,7 @@ type Page struct {
 // Query selects a page.
 type Query struct {
 	Start Position
-	// ID selects the entries that name this block, and the corrupt lines that may have, unless it is empty.
+	// ID selects the entries that name this block, and the damaged lines that may have, unless it is empty.
 	ID string
 	// Limit and MaxBytes bound the entries and their ByteCount. A page holds its first entry at any size.
 	Limit, MaxBytes int
@@ -215,7 +215,7 @@ func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
 		}
 		for next, err := range source.readLines(offset, 1<<10) {
 			// The index has only a hash of each ID.
-			mayNameID := bytes.Contains(next.text, []byte(query.ID)) || isCorrupt(next.text)
+			mayNameID := bytes.Contains(next.text, []byte(query.ID)) || checkLine(next.text) != nil
 			if err != nil || mayNameID && !page.addLine(next, query) {
 				return err
 			}
