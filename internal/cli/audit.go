@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -78,8 +79,14 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 				return fmt.Errorf("%s has no block ID", listPath)
 			}
 			// An entry can name thousands of the IDs, and is printed with the first.
-			isSearched := map[string]bool{}
+			isSearched, isDamagePrinted := map[string]bool{}, map[string]bool{}
 			isRepeated := func(entry *lacev1.AccessLogEntry) bool {
+				if entry.GetAction() == accesslog.ActionDamaged { // Every search returns it.
+					line := fmt.Sprint(entry.GetNodeIndex(), entry.GetDetail())
+					wasPrinted := isDamagePrinted[line]
+					isDamagePrinted[line] = true
+					return wasPrinted
+				}
 				return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] })
 			}
 			// After a node has failed, the others are still searched for the remaining IDs.

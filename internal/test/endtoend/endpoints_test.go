@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"bufio"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 func TestCommandsForAllNodesFailIfTheProfileMissesOne(t *testing.T) {
@@ -64,4 +66,27 @@ func TestWatchCommandOutlivesAnOutageOfAllNodes(t *testing.T) {
 	waitForLine("the watch is interrupted")
 	startAll(o)
 	appendAndWatch()
+}
+
+func TestSearchOfManyIDsPrintsADamagedLineOnce(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	directory := filepath.Join(o.Nodes[0].DataDirectory, datadir.API, "access")
+	requireNoError(t, os.MkdirAll(directory, 0o700))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "access-00000001.jsonl"), []byte("corrupt\n"), 0o600))
+	startAll(o)
+	listPath := writeTemporaryFile(t, "ids", o.appendRecord().String()+"\n"+o.appendRecord().String())
+	if output := runLace(
+		t,
+		"--profile",
+		o.Profile,
+		"access-log",
+		"--from-file",
+		listPath,
+	); strings.Count(
+		output,
+		"damaged",
+	) != 1 {
+		t.Errorf("the search prints %q, expected one damaged line", output)
+	}
 }
