@@ -34,7 +34,7 @@ Reproduced with real processes and one dishonest member:
 | An importer and the honest member that relays it had the same branch limit, so the importer could use up the honest one's for good | Reading | 200 direct branches and 800 indirect ones, whatever the convictions |
 | A long past is stored in parts, before the block that needs it. An importer that stops there leaves forks for which the honest member must pay | Reading | The member withholds tips beyond 7/8 of its branches |
 
-The last fix gave up equal block sets to keep the honest chain moving, until [offers](bugs/4-withheld-branches.md) brought the rest. A cap or a surcharge on forks that are stored ahead
+The last fix gives up equal block sets to keep the honest chain moving. A cap or a surcharge on forks that are stored ahead
 of their sponsor does not work: an honest block can need three times what an importer may leave at one node, whatever the
 cap is. Keeping the whole past in a temporary file until its sponsor closes would work, and is not built.
 

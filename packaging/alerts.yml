@@ -76,7 +76,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The organization holds more forks than its allowance brings to the other members, so decision states may differ for a time.
+          summary: The organization holds more forks than it can bring to the other members, so decision states may differ.
           action: Ask the governors to revoke the importer and to raise the organization's quota.
 
       # An honest member stops at 0.5.

@@ -14,10 +14,10 @@
   fork. Charging the relay's allowance would let importers drain it.
 - **Cost.** An accomplice can bring 800 branches beyond its allowance after each restart of a node; before, it brought 200 per
   honest sponsor. A block behind more than 8 such branches waits for its relay's next block, or for the peers' answer.
-- **Second fix.** A node whose only honest neighbor had taken over 800 such branches waited for good. That neighbor now [offers](4-withheld-branches.md) them: simulator
-  `TestHonestChainBehindForkedEndsPassesItsOnlyRelay`. Ends that the peers hold took one round trip each, so that 160 of them outlasted a fetch, and their branches fell on the
+- **Second fix.** Ends that the peers hold took one round trip each, so that 160 of them outlasted a fetch, and their branches fell on the
   honest sponsor. One question now covers 256, and nobody pays: ancestry `TestForkedEndsThatThePeersHoldTakeFewQuestionsAndNoneOfASponsorsBranches`.
 - **Not fixed.** An accomplice that continues the forker's chain differently after each of 200 blocks that an honest member references makes that member pay a branch for each:
   `testdata/known-issues/accomplice_spends_honest_branches.py`. The member's chain then waits until a third of the node's peers hold the next branch. Letting the forker's account pay
-  instead would end that, but would lift every importer's limit too. By the rules, and not run: a chain can also wait behind three forkers, behind a long partition with a flood on
+  instead would end that, but would lift every importer's limit too. In the simulator, a chain also waited at a node whose only honest neighbor had taken 850 forked ends. By the rules, and not run: it can wait behind three forkers, behind a long partition with a flood on
   each side, or behind an accomplice that splits a long chain into one-block ranges.
+  An accomplice that points to over 1,000 relayed ends that an organization already holds should stop that organization's chain as in [bug 415](415-offered-forks-stall-honest-chain.md).

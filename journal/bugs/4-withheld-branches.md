@@ -1,4 +1,4 @@
-# 4 and 5: two dishonest members left honest ones with different blocks (open in part)
+# 4 and 5: two dishonest members leave honest ones with different blocks (open)
 
 **Found by** the models that develop the project.
 
@@ -8,20 +8,19 @@ One organization then held 201 forked blocks and the other 176, for good. A deci
 **Cause.** A barred member's blocks spread only in the past of a tip, and an organization points to at most 175 direct branches. An accomplice has several ways to leave
 more: forked ends, a long fetch that it ends early, or pointers into the middle of ranges.
 
-**Fix.** What no tip brings is offered to the peers, in the new message `WithheldHeads`, and the barred member's own account pays for it. That account was unused, and is
-already part of the storage bound. It refills, so a branch is deferred and no longer lost, however it came. No honest block depends on an offer. The stored format, bundles
-and verifiers are unchanged. The script passes. With 3,840 forks offered to one node of real processes, three organizations had equal frontiers 23 s after the last.
+**Test.** `testdata/known-issues/accomplice_relays_forked_ends.py`.
 
-**Tests.** simulator `TestHeadsBeyondAnAllowanceSpreadWithoutTips` and `TestWithheldHeadsBeyondAnAccountSpreadAsItRefills`; ancestry `TestOffered...`; replica
-`TestNodeTakesOneOfferPerSecondFromItsPeersInTurn` and `TestNodeTakesNoOfferWhileItsFrontierIsFull`.
+**Built, landed and reverted: offers.** Commit `9b1ea04` has the code and its tests. A node offered its withheld heads to its peers in a new message, and the barred member's own
+account paid for them: 1,024 branches at once, and then one in 24 s, until a frontier had 8,192 heads. The stored format, bundles and verifiers were unchanged.
 
-**Cost.** An accomplice can offer too, without a signature: 1,024 branches per barred member at once, and 3,600 a day. Those reach every member, use up its branches
-for tips, and stay in its frontier. So a node takes no offer once that has 8,192 heads.
+- The script passed, and so did 6,000 simulator seeds and the reproductions of dishonest members. With 3,840 forks offered to one node of real processes, three organizations had
+  equal frontiers 23 s after the last.
+- It was never complete. An accomplice can do whatever an honest peer does, so it could empty the account and fill the frontier. In a run that did, the sets stayed different.
+- It let two members stop an honest chain for good, which is [bug 415](415-offered-forks-stall-honest-chain.md).
 
-**Not fixed.** Beyond 1,024 branches of one forker, the rest spreads at one in 24 s, and with a full frontier not at all. `testdata/known-issues/withheld_heads_spread_slowly.py`
-shows the delay. An accomplice can do whatever an honest peer with withheld heads does, so any rule that bounds memory has such a point.
+A further attempt must first make a pointer to a held branch count against its creator, or keep honest blocks from pointing to one that has too many branches in its past.
 
-**Why the intake is not limited instead.** A signature covers a whole range, and the store exposes whatever it holds.
+**Why no limit on the intake fixes it.** A signature covers a whole range, and the store exposes whatever it holds.
 
 1. A limit per node fails. The accomplice fills it, and an honest member then references the middle of one more range.
 2. A limit per sponsor fails, as [bug 23](23-relayed-ends-stall-honest-chain.md) showed.
@@ -29,6 +28,7 @@ shows the delay. An accomplice can do whatever an honest peer with withheld head
 
 **Other attempts.**
 
+- Built and kept: [a limit per neighbor](23-relayed-ends-stall-honest-chain.md). An accomplice that signs nothing leaves no difference.
 - Built and dropped: a limit of 8 for every neighbor. The script passed, but an honest relay could no longer deliver an honest block, as case 3 predicts.
 - On paper: a store that keeps a range's end unexposed, with a staging file for a past until its sponsor closes. It changes the log, the packs, every reader, the bundles and
   both verifiers, and an end that a later block needs would have to appear behind existing cursors.
@@ -36,4 +36,4 @@ shows the delay. An accomplice can do whatever an honest peer with withheld head
 - On paper: a sponsor's branches that refill. Its chain would then wait at every node that has been cut off for a while.
 - On paper: merging a range's needed part into its successor drops the forked end. Empty blocks before each end defeat it.
 
-**Way around.** `LaceWithheldHeads` reports it. The governors revoke the accomplice, and raise the organization's base or the forker's rate.
+**Way around.** `LaceWithheldHeads` reports it. The governors revoke the accomplice, and raise the organization's quota.

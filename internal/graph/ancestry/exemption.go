@@ -24,9 +24,7 @@ func (s *search) addCandidate(target need) {
 	}
 	candidate := Candidate{target.id, target.id.Creator}
 	isOther := func(member block.MemberID) bool { return member != target.id.Creator }
-	if target.IsOffered {
-		candidate.Sponsor = s.options.Source
-	} else if index := slices.IndexFunc(target.Sponsors, isOther); index >= 0 {
+	if index := slices.IndexFunc(target.Sponsors, isOther); index >= 0 {
 		candidate.Sponsor = target.Sponsors[index]
 	}
 	if !slices.Contains(s.candidates, candidate) {

@@ -1,6 +1,6 @@
 // Package ancestry stores a pack that needs blocks which packs leave out: forks, and blocks beyond
 // their creator's quota or standing. Such a block is fetched by hash, and only when a signed block
-// or an offered head has it in its past, and package quota may admit it. Whatever else a neighbor sends is dropped.
+// has it in its past, and package quota may admit it. Whatever else a neighbor sends is dropped.
 //
 // The package is a state machine: it reads the store and performs no other I/O.
 package ancestry
@@ -59,8 +59,6 @@ type need struct {
 type Resolver struct {
 	options Options
 	packed  []*entry
-	// offered has the heads that take the place of a pack, and that are not known to be stored.
-	offered []block.ID
 	// packedIndex has the first indexedCount of packed.
 	packedIndex, fetchedIndex entryIndex
 	indexedCount              int
@@ -88,13 +86,6 @@ func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(ind
 		r.packed = append(r.packed, &entry{HashedRange: signed, isSigned: isSigned(index)})
 	}
 	r.dropFetched()
-	return r
-}
-
-// NewOfferResolver returns the resolver of heads that the source withholds. It stores as much of their past as is paid.
-func NewOfferResolver(options Options, heads []block.ID) *Resolver {
-	r := NewResolver(options, nil, nil)
-	r.offered = slices.Clone(heads)
 	return r
 }
 

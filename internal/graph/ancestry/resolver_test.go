@@ -69,18 +69,11 @@ func (f *fixture) forkAtSource(rangeCount int) block.ID {
 }
 
 func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, err error) {
-	return f.runResolver(ancestry.NewResolver(f.getOptions(), ranges, func(int) bool { return true }))
-}
-
-func (f *fixture) getOptions() ancestry.Options {
-	return ancestry.Options{
+	resolver := ancestry.NewResolver(ancestry.Options{
 		View: countingView{f.Store.Committed(), &f.lookupCount}, Source: f.GetID(f.sourceIndex),
 		MaxGroupBytes:   f.maxGroupBytes,
 		VerifySignature: func(*block.HashedRange) bool { return f.areSignaturesValid },
-	}
-}
-
-func (f *fixture) runResolver(resolver *ancestry.Resolver) (isComplete bool, err error) {
+	}, ranges, func(int) bool { return true })
 	for err == nil {
 		plan, startCount := f.NewPlan(), f.lookupCount
 		step := testnetwork.Must(resolver.Advance(plan))

@@ -72,13 +72,13 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 		}
 		return s
 	}
-	s.visitOfferedHeads()
 	// A creator's later ranges depend on the refused one, and trying each would take quadratic time.
 	isRefused := map[block.MemberID]bool{}
 	for _, packed := range r.packed {
 		switch {
 		case packed.isStored:
-		case s.isOver():
+		// Each further root could plan the same dependencies again.
+		case s.isFull || s.err != nil || s.hasReachedLookupLimit() || s.rolledBackCount >= maxLookupCount:
 			return s
 		case isRefused[packed.Creator]:
 			s.recordRefusal(need{id: packed.LastID()})
@@ -89,26 +89,6 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 		}
 	}
 	return s
-}
-
-// isOver reports that the search visits no further root. Each could plan the same dependencies again.
-func (s *search) isOver() bool {
-	return s.isFull || s.err != nil || s.hasReachedLookupLimit() || s.rolledBackCount >= maxLookupCount
-}
-
-// visitOfferedHeads asks the peers about each refused head, since one being held says nothing about another.
-func (s *search) visitOfferedHeads() {
-	s.offered = slices.DeleteFunc(s.offered, func(head block.ID) bool {
-		if s.isOver() {
-			return false
-		}
-		root := need{head, quota.Sponsorship{IsOffered: true}}
-		result := s.visitRoot(root)
-		if result == refused {
-			s.addCandidate(root)
-		}
-		return result == ready
-	})
 }
 
 func (s *search) lookUp(id block.ID) (isHeld bool) {
@@ -145,8 +125,7 @@ func (s *search) isEntryHeld(found *entry, id block.ID) bool {
 func (s *search) visitRoot(root need) outcome {
 	result, _, _ := s.visitBlock(root)
 	// The own chain would have to sponsor a fork that is stored without the block that needs it.
-	// An offered past is stored as far as it is paid, since it can exceed what an account holds at once.
-	if result != ready && !s.isFull && s.rollBack != nil && !root.IsOffered {
+	if result != ready && !s.isFull && s.rollBack != nil {
 		s.rollBack()
 		if result == waiting {
 			s.rolledBackCount += len(s.rootEntries)
@@ -154,11 +133,8 @@ func (s *search) visitRoot(root need) outcome {
 	}
 	s.rollBack, s.rootEntries = nil, s.rootEntries[:0]
 	s.isFull = s.isFull || len(s.batch) >= maxBatchRangeCount
-	// All offered heads have the same payer, so none retries what another was refused.
-	if !root.IsOffered {
-		for _, retried := range s.refusedEntries {
-			retried.search = searchState{}
-		}
+	for _, retried := range s.refusedEntries {
+		retried.search = searchState{}
 	}
 	s.refusedEntries = s.refusedEntries[:0]
 	return result
@@ -243,11 +219,8 @@ func (s *search) visitDependencies(current *entry) {
 			break
 		}
 		if next.sequence > state.target.id.Sequence && !isPastTarget {
-			ofEnd := quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}}
-			if sponsorship.IsOffered {
-				ofEnd = quota.Sponsorship{IsOffered: true}
-			}
-			sponsorship, isPastTarget = s.deriveSponsorship(current, ofEnd), true
+			sponsorship = s.deriveSponsorship(current, quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}})
+			isPastTarget = true
 		}
 		target := need{next.id, sponsorship}
 		target.IsExempt = target.IsExempt || next.sequence <= current.exemptSequence

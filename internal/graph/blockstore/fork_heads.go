@@ -14,13 +14,3 @@ func (v View) FindExtendedForkHead(signed *block.HashedRange) (head block.ID, is
 	}
 	return head, false
 }
-
-// CountForkBranches returns the number of committed branches of creator besides its main branch.
-func (v View) CountForkBranches(creator block.MemberID) int {
-	v.store.mu.RLock()
-	defer v.store.mu.RUnlock()
-	if owner := v.store.graph.chains[creator]; owner != nil {
-		return len(owner.branches) - 1
-	}
-	return 0
-}

@@ -28,7 +28,7 @@ type resolution struct {
 
 func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 	source.fetch.resolution = &resolution{
-		resolver: ancestry.NewResolver(f.getResolverOptions(source), received.verified.Ranges(), received.verified.IsSigned),
+		resolver: f.newResolver(source, received.verified.Ranges(), received.verified.IsSigned),
 		credit:   received.credit,
 	}
 }
@@ -39,28 +39,21 @@ func (f *Fetcher) FetchPast(source *Source, ranges []*block.HashedRange, now tim
 	if source.fetch != nil || now.Before(source.retryAt) || f.isOverdrawn(source) {
 		return false
 	}
-	isSigned := func(int) bool { return true }
-	f.startFetchByHash(source, ancestry.NewResolver(f.getResolverOptions(source), ranges, isSigned), now)
+	f.FetchCount++
+	// It is a fetch whose only pack has arrived.
+	source.fetch = &fetch{id: f.FetchCount, digest: source.fetchedDigest, progressAt: now, hasEnded: true}
+	source.fetch.resolution = &resolution{resolver: f.newResolver(source, ranges, func(int) bool { return true })}
 	f.advanceFetch(source, now)
 	return true
 }
 
-// startFetchByHash starts a fetch whose only pack has arrived.
-func (f *Fetcher) startFetchByHash(source *Source, resolver *ancestry.Resolver, now time.Time) {
-	f.FetchCount++
-	source.fetch = &fetch{
-		id: f.FetchCount, digest: source.fetchedDigest, progressAt: now, hasEnded: true,
-		resolution: &resolution{resolver: resolver},
-	}
-}
-
-func (f *Fetcher) getResolverOptions(source *Source) ancestry.Options {
-	return ancestry.Options{
+func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSigned func(int) bool) *ancestry.Resolver {
+	return ancestry.NewResolver(ancestry.Options{
 		View:            f.getLoopView(),
 		Source:          source.link.Peer().Member,
 		MaxGroupBytes:   f.options.Host.Roster().Settings().MaxGroupBytes,
 		VerifySignature: f.verifyWithCurrentKey,
-	}
+	}, ranges, isSigned)
 }
 
 // verifyWithCurrentKey checks a range's signature under the key of its creator's last stored block.

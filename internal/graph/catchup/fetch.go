@@ -56,7 +56,6 @@ type fetch struct {
 	digest           block.Hash // the source's BarredDigest at the request
 	progressAt       time.Time
 	queuedAt         time.Time // when a pack last waited for verification or commit
-	offerTakenAt     time.Time // the start of a fetch of offered heads, or zero
 	window, credit   int64
 	// withheldCredit is the part of window that the source gets at releaseAt.
 	withheldCredit int64
@@ -215,9 +214,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	}
 	switch {
 	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
-		if !current.isOffered() {
-			source.fetchedDigest, source.refusedCreators = current.digest, nil
-		}
+		source.fetchedDigest, source.refusedCreators = current.digest, nil
 		f.endFetch(source, now)
 	case source.getIdleTime(now) > fetchTimeout, !f.advanceTrial(source, now), f.mustYield(current),
 		!current.isHedge && f.isAcrossChain(source):
@@ -343,9 +340,7 @@ func (f *Fetcher) isOtherSourceDelivering(source *Source) bool {
 	return slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.isDelivering() })
 }
 
-func (s *Source) isDelivering() bool {
-	return s.fetch != nil && s.fetch.isUseful && !s.fetch.isOffered()
-}
+func (s *Source) isDelivering() bool { return s.fetch != nil && s.fetch.isUseful }
 
 // mustYield settles which of two siblings fetches a backlog from outside: the one that is a backlog ahead, or else
 // the lower node index. A node that waited for a sibling behind it would stand still until that had passed it.
@@ -367,10 +362,6 @@ func (s *Source) isFetchingForUs() bool {
 func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	source.dropFetch()
-	if current.isOffered() {
-		source.offerRetryAt = now.Add(offerPauseFactor * now.Sub(current.offerTakenAt))
-		return
-	}
 	if !current.hasEnded {
 		source.staleCredit = min(source.staleCredit+max(current.credit, 0), maxInitialWindowBytes)
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))

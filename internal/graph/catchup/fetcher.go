@@ -105,7 +105,6 @@ type Source struct {
 	refusedCreators []block.MemberID
 	failureCount    int
 	retryAt         time.Time
-	offerRetryAt    time.Time
 	// fragmentCount counts the fragments that are progress, and fragmentAt is the time of the last.
 	fragmentCount uint64
 	fragmentAt    time.Time
@@ -196,7 +195,7 @@ func (f *Fetcher) FindFetchingSibling() (peer network.Peer, isFetching bool) {
 // DescribeFetches returns the running fetches of the node and its siblings.
 func (f *Fetcher) DescribeFetches() (fetches routing.Fetches) {
 	for _, source := range f.sources {
-		fetches.IsFetching = fetches.IsFetching || source.fetch != nil && !source.fetch.isOffered()
+		fetches.IsFetching = fetches.IsFetching || source.fetch != nil
 		if source.isFetchingForUs() {
 			fetches.IsSiblingFetching = true
 			fetches.IsSiblingReceiving = fetches.IsSiblingReceiving || source.State.IsReceivingBacklog
@@ -334,7 +333,7 @@ func (f *Fetcher) hasBacklog() bool {
 func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 	isCovering := func(other *Source) bool {
 		switch {
-		case other.fetch == nil || other.fetch.isOffered():
+		case other.fetch == nil:
 			return false
 		case other.neighbor.IsSibling():
 			// A sibling that is catching up keeps its response open, even if it has next to nothing to send.

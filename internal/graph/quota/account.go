@@ -50,8 +50,6 @@ type memberState struct {
 	// has relayed have caused, less the refill. Both are kept in memory only.
 	relayedEnds        []*relayedEnd
 	relayedBranchCount float64
-	// chargedBranchCount of the member's fork branches are debited from its account, or were stored before it was barred.
-	chargedBranchCount int
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
 	siblingAllowance *wire.Allowance
 	// sponsoredBytes is the sum of the allowance's debits since the node started.

@@ -3,8 +3,7 @@
 // A node keeps two token buckets for each member. The account pays for the member's main branch. The allowance pays
 // for the forks, and the blocks beyond their creator's account, that the member sponsors by having them in its past.
 //
-//   - A fork, or a barred member's block, is admitted only from a sibling, or with a sponsor in good standing,
-//     or on a peer's offer, for which the barred member's account pays.
+//   - A fork, or a barred member's block, is admitted only from a sibling, or with a sponsor in good standing.
 //   - A range that its own creator sends has a sponsor only on the main branch, and with limited overhead.
 //   - A block that a sibling holds, or by hash a quorum of peers, needs no balance. It is still debited, down to zero.
 //
@@ -115,7 +114,6 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 		default:
 			current.standingLimit = Unlimited
 		}
-		current.chargedBranchCount = l.options.View.CountForkBranches(member.ID)
 		l.order = append(l.order, current)
 		l.updateLimit(current)
 	}
@@ -168,7 +166,6 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 		if isLive || creator.account.getBalance() > 0 {
 			creator.account.usedBytes += cost
 		}
-		l.chargeNewBranches(creator)
 		if creator.account.getBalance() <= 0 && !creator.isExhausted {
 			l.updateLimit(creator)
 		}

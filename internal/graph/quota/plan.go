@@ -27,9 +27,6 @@ type Sponsorship struct {
 	// so could make a sponsor pay for any number of branches and signatures. Such a range is sponsored only on the main
 	// branch of an unbarred creator, and within memberState.overhead.
 	IsFromCreator bool
-	// IsOffered means that the range is in the past of a head that Source withholds. A barred creator's account then
-	// pays for it, and no sponsor.
-	IsOffered bool
 }
 
 // countBranch returns one branch of creator, which is indirect if a third member is between it and payer.
@@ -94,9 +91,6 @@ func (p *Plan) IsWithinStanding(signed *block.HashedRange) bool {
 // MayAdmit reports whether a block of creator that is still missing is worth requesting.
 func (p *Plan) MayAdmit(creator block.MemberID, sponsorship Sponsorship) bool {
 	current := p.ledger.members[creator]
-	if p.isPaidAsOffer(current, sponsorship) {
-		return sponsorship.IsExempt || current.hasBalance(p.entries[creator].accountBytes+current.getBranchCost())
-	}
 	if current == nil || current.isBarred() && !p.hasUnbarredSponsor(creator, sponsorship) {
 		return false
 	}
@@ -161,9 +155,6 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	creator := p.ledger.members[signed.Creator]
 	if creator == nil {
 		return false
-	}
-	if p.isPaidAsOffer(creator, sponsorship) {
-		return p.addOfferedRange(creator, signed, sponsorship)
 	}
 	entry := p.getEntry(creator.id)
 	isMain, isOwn := extends(signed, entry.head), creator.id == p.ledger.options.Self

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -16,9 +17,13 @@ import (
 // organization's three nodes fit into the branches that its tips leave unused.
 const maxUnsignedEndCount = int((1-ownBranchShare)*MaxDirectBranchCount) / network.NodeCount
 
-// relayedBranchesPerSecond refills a neighbor's count, since an honest one passes on what accomplices have sent it. What
-// one accomplice adds to an organization's three nodes is a sixth of what the default quota pays for in offers.
+// relayedBranchesPerSecond refills a neighbor's count, since an honest one passes on what accomplices have sent it.
 const relayedBranchesPerSecond = float64(MaxDirectBranchCount) / (24 * 60 * 60)
+
+// SetFrontierHeadCount reports the size of the store's frontier. It is full once a FrontierAnswer cannot list more heads.
+func (l *Ledger) SetFrontierHeadCount(count int) {
+	l.isFrontierFull = count >= wire.MaxFrontierHeadCount
+}
 
 // refillRelayedBranches pauses while the frontier is full: no block may ever point to those branches.
 func (l *Ledger) refillRelayedBranches(relay *memberState, seconds float64) {

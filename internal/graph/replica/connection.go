@@ -44,7 +44,6 @@ type connection struct {
 	isReadingAnchors bool
 	frontiers        frontierLink
 	secondHolder     secondHolderLink
-	offers           offerLink
 
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another

@@ -19,8 +19,8 @@ func TestStarvedNodeWalksThroughAnHonestPastWithoutPauses(t *testing.T) {
 	}
 	const rangeCount = 60
 	countLoopSteps := func(stallDuration time.Duration) (stepCount int) {
-		f := newForkFixture(t, 1)
-		fork, ranges := testquota.StartFork(f.chain, 2, 0), map[block.ID]block.Range{}
+		f := newCostFixture(t)
+		fork, ranges := testquota.StartFork(f.chain, f.chain.Head().Sequence-1, 0), map[block.ID]block.Range{}
 		for range rangeCount {
 			signed := fork.Extend(1)
 			ranges[signed.LastID()] = signed.Range

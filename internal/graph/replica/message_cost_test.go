@@ -264,22 +264,6 @@ func listMessageCases() []messageCase {
 			return &wire.Heads{IDs: f.listWrongIDs(wire.MaxHeadCount)}
 		}},
 		{
-			name: "WithheldHeads", maxLookupCount: wire.MaxAncestorRequestCount,
-			maxAllocationCount: 20 * wire.MaxAncestorRequestCount,
-			prepare: func(t *testing.T, f *costFixture, link *recordingLink) {
-				fork := f.chain.Fork(256)
-				fork.AppendHeader(block.Header{Commitment: block.Hash{1}})
-				proof := block.EquivocationProof{First: f.chain.Attest(257, 257), Second: fork.Attest(257, 257)}
-				f.sendMessages(link, &wire.Document{Kind: wire.EquivocationProof, Encoding: proof.AppendEncoding(nil)})
-				if f.loop.runFor(200); !f.node.IsBarred(fork.Head().Creator) {
-					t.Fatal("the forker is not convicted")
-				}
-			},
-			build: func(f *costFixture) wire.Message {
-				return &wire.WithheldHeads{BarredDigest: block.Hash{1}, IDs: f.listWrongIDs(wire.MaxAncestorRequestCount)}
-			},
-		},
-		{
 			name: "HolderQuery", maxLookupCount: wire.MaxHolderQueryCount, maxAllocationCount: 10 * wire.MaxHolderQueryCount,
 			build: func(f *costFixture) wire.Message {
 				return &wire.HolderQuery{Blocks: f.listWrongIDs(wire.MaxHolderQueryCount)}

@@ -111,7 +111,6 @@ type Replica struct {
 	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests
-	offerTakenAt   time.Time
 
 	peerReplayer, siblingReplayer replayer
 

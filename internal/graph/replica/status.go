@@ -111,7 +111,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		Stall:             r.stall.current,
 		PendingBytes:      r.gate.PendingBytes(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
-		WithheldHeadCount: len(r.tips.listWithheldHeads()),
+		WithheldHeadCount: r.tips.countWithheldHeads(),
 		WaitingFor:        cmp.Or(r.recovery.waitingFor, r.rollbackGuard.waitingFor),
 		Counters:          r.collectCounters(),
 		takenAt:           now,

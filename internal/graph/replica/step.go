@@ -146,7 +146,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	isInChain := fetches.IsSiblingFetching && r.table.IsCongested(now)
 	r.pacing.isCatchingUp.Store(isLagging && !isInChain || r.table.HasBacklog())
 	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
-	r.exchangeWithheldHeads(now)
+	r.quotas.SetFrontierHeadCount(r.tips.countFrontierHeads())
 	r.updateStall(now)
 	r.publishStatus(now)
 }
@@ -225,8 +225,6 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.handleBalances(sender, message)
 	case *wire.Heads:
 		r.forks.compareHeads(sender, message.IDs)
-	case *wire.WithheldHeads:
-		r.handleWithheldHeads(sender, message)
 	case *wire.Conflict:
 		return r.forks.handleConflict(sender, message.Attestation)
 	case *wire.DocumentOffer, *wire.DocumentRequest, *wire.Document:

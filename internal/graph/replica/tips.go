@@ -73,11 +73,10 @@ func (s *tipSelector) setBarred(rules barredTipRules) {
 	s.barred.barredTipRules, s.barred.digest = rules, block.Hash{}
 }
 
-// listWithheldHeads returns a list that the caller must not modify.
-func (s *tipSelector) listWithheldHeads() []block.ID {
+func (s *tipSelector) countWithheldHeads() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.barred.withheld
+	return s.barred.withheldCount
 }
 
 // countFrontierHeads returns the size of the frontier when the barred members' blocks last changed.

@@ -38,9 +38,8 @@ type barredTipRules struct {
 // reach other organizations only in the past of an own block. It is not safe for concurrent use.
 type barredHeads struct {
 	barredTipRules
-	// withheld heads get no tip, because other nodes would defer a block with so much in its past. A scan replaces the
-	// list, and never modifies it.
-	withheld          []block.ID
+	// withheldCount heads get no tip, because other nodes would defer a block with so much in its past.
+	withheldCount     int
 	frontierHeadCount int
 	// heads were in the frontier at scannedAt, when the members' blocks had digest.
 	heads     []barredHead
@@ -59,7 +58,7 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 	isSettled := digest == b.digest &&
 		!slices.ContainsFunc(b.heads, func(head barredHead) bool { return !head.isWitnessed })
 	// A withheld head is selected once the byte budget has refilled.
-	if isSettled && len(b.withheld) == 0 {
+	if isSettled && b.withheldCount == 0 {
 		return nil
 	}
 	frontier, pendingCounts := durable.Frontier(), map[block.MemberID]int{}
@@ -68,7 +67,7 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 		candidates = append(candidates, frontier.HeadsOf(member)...)
 	}
 	selected := durable.SelectHeadsWithinLimit(candidates, b.self, b.branchLimit, b.byteBudget)
-	b.withheld, b.frontierHeadCount = removeSubsequence(candidates, selected), len(frontier)
+	b.withheldCount, b.frontierHeadCount = len(candidates)-len(selected), len(frontier)
 	var heads []barredHead
 	for _, id := range selected {
 		if pendingCounts[id.Creator] == maxPendingHeadCount {
@@ -89,17 +88,6 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 		return nil
 	}
 	return frontier
-}
-
-// removeSubsequence deletes from ids those of removed, which has the same order.
-func removeSubsequence(ids, removed []block.ID) []block.ID {
-	return slices.DeleteFunc(ids, func(id block.ID) bool {
-		isRemoved := len(removed) > 0 && removed[0] == id
-		if isRemoved {
-			removed = removed[1:]
-		}
-		return isRemoved
-	})
 }
 
 func (b *barredHeads) findHead(id block.ID) *barredHead {

@@ -19,7 +19,7 @@ const (
 	MaxDocumentBytes = 512 << 10
 	// MaxHeldCount limits FetchRequest.Held.
 	MaxHeldCount = 1 << 18
-	// MaxAncestorRequestCount limits AncestorRequest.Blocks and WithheldHeads.IDs.
+	// MaxAncestorRequestCount limits AncestorRequest.Blocks.
 	MaxAncestorRequestCount = 256
 	// MaxHolderQueryCount limits HolderQuery.Blocks.
 	MaxHolderQueryCount = 256
@@ -68,7 +68,6 @@ const (
 	// These two set one further flag, and otherwise have the layout of typeState and typeHolderQuery.
 	typeTransferringState
 	typeSecondHolderQuery
-	typeWithheldHeads
 )
 
 var constructors = [...]func() Message{
@@ -107,7 +106,6 @@ var constructors = [...]func() Message{
 	typeHolderAnswer:      func() Message { return new(HolderAnswer) },
 	typeFrontierQuery:     func() Message { return new(FrontierQuery) },
 	typeFrontierAnswer:    func() Message { return new(FrontierAnswer) },
-	typeWithheldHeads:     func() Message { return new(WithheldHeads) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
@@ -141,7 +139,6 @@ func (*AnchorAnswer) messageType() byte    { return typeAnchorAnswer }
 func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
 func (*FrontierQuery) messageType() byte   { return typeFrontierQuery }
 func (*FrontierAnswer) messageType() byte  { return typeFrontierAnswer }
-func (*WithheldHeads) messageType() byte   { return typeWithheldHeads }
 
 func (m *Members) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
@@ -293,11 +290,6 @@ func (m *HolderQuery) code(c *codec) {
 func (m *HolderAnswer) code(c *codec) {
 	c.CodeInteger(&m.Serial)
 	binenc.CodeList(&c.Codec, &m.AreDurable, MaxHolderQueryCount, c.CodeBool)
-}
-
-func (m *WithheldHeads) code(c *codec) {
-	c.CodeArray(m.BarredDigest[:])
-	binenc.CodeList(&c.Codec, &m.IDs, MaxAncestorRequestCount, c.codeID)
 }
 
 func (m *FrontierQuery) code(c *codec) {

@@ -46,14 +46,6 @@ type RouteEntry struct {
 // Heads advertises head hashes, which reveal forks that no block points to.
 type Heads struct{ IDs []block.ID }
 
-// WithheldHeads offers a peer barred members' heads to which the sender's chain cannot point. One without IDs answers
-// an offer. The next offer follows the answer, unless both digests are equal.
-type WithheldHeads struct {
-	// BarredDigest summarizes the sender's blocks of barred members.
-	BarredDigest block.Hash
-	IDs          []block.ID
-}
-
 // State is sent on a new link and at every change of its fields, right after a
 // current Progress.
 type State struct {

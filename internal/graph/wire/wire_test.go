@@ -30,7 +30,6 @@ func listSampleMessages() []Message {
 		&Progress{Entries: []ProgressEntry{{5, 1}, {2, 1 << 40}, {MaxMemberCount - 1, 3}}},
 		&Routes{Entries: []RouteEntry{{0, 0}, {299, Unreachable}}},
 		&Heads{IDs: []block.ID{id}},
-		&WithheldHeads{BarredDigest: block.Hash{1}, IDs: []block.ID{id}},
 		&Probe{},
 		&Clock{Milliseconds: 86_400_000, IsBulk: true},
 		&Tick{Number: 7, NextMilliseconds: 20},

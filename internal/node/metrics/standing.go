@@ -21,7 +21,7 @@ func (e emitter) collectStanding(s *Snapshot) {
 	}
 	e.emitGauge("removable_signing_keys", "Retired signing keys that nothing needs.", float64(removableCount))
 	status := graph.Status()
-	const help = "Barred members' heads that the own allowance cannot pay for, and that are offered to the peers."
+	const help = "Barred members' heads that the own allowance cannot bring to other members."
 	e.emitGauge("withheld_heads", help, float64(status.WithheldHeadCount))
 	e.collectQuotas(s.Self.Member, status.Quotas)
 }

@@ -209,6 +209,24 @@ func TestImportersChainIsNotFetchedOneRangePerRoundTrip(t *testing.T) {
 	expectAtMost(t, "fetches", countFetches()-startCount, 30)
 }
 
+// An importer that ends a long walk early leaves forks to which no block points.
+func TestOrganizationWithholdsTipsThatItsAllowanceCannotPay(t *testing.T) {
+	t.Parallel()
+	s, _, offender := startImportScenario(t)
+	recipient := s.Organizations[0]
+	forks, _ := offender.signForks(0, quota.MaxDirectBranchCount+5)
+	recipient.loadRanges(forks)
+	recipient.Start()
+	s.waitForProof(offender)
+	s.Clock.RunFor(BlockSetTimeout)
+	expectAtMost(t, "honest visibility", recipient.measureVisibility(), time.Second)
+	withheldCount := recipient.FindLeader().Core().Replica.Status().WithheldHeadCount
+	spreadCount := len(s.Organizations[1].Nodes[0].Core().Store.Durable().ListAllHeads().HeadsOf(offender.ID))
+	if withheldCount == 0 || withheldCount+spreadCount != len(forks) {
+		t.Errorf("%d heads are withheld and %d have spread, expected %d together", withheldCount, spreadCount, len(forks))
+	}
+}
+
 // The importer answers a walk through its chain with one range per round trip.
 func TestSlowWalkThroughAncestorsDoesNotDelayASiblingsBlocks(t *testing.T) {
 	t.Parallel()
