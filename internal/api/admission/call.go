@@ -2,8 +2,8 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +49,11 @@ type Call struct {
 	// interruptOnce has run once the call is interrupted or has ended. interrupted is nil in the second case.
 	interruptOnce sync.Once
 	interrupted   chan struct{}
-	// closeConnection, unless it is nil, replaces every write deadline of a write or a gRPC call. A deadline resets an
-	// HTTP/2 stream, which clients report as "internal": a final error, which also states that nothing is stored.
+	// closeConnection, unless it is nil, replaces every write deadline of a call that mayWrite, and that of any call when
+	// the node stops. A deadline resets an HTTP/2 stream, which clients report as "internal": a final error, which also
+	// states that nothing is stored. A read does not otherwise end the connection that it shares with appends.
 	closeConnection func()
+	mayWrite        bool
 	isFlushed       atomic.Bool
 
 	// detachedHandler is set, under connectionMutex, if the call ends before its handler. It is closed when that does.
@@ -86,9 +88,9 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
 	c.input, _ = request.Context().Value(inputQueueKey{}).(*InputQueue)
-	isGRPC := strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/grpc")
-	if request.ProtoMajor == 2 && !class.IsAnonymous() && (isGRPC || class == Urgent || class == AppendStream) {
+	if request.ProtoMajor == 2 && !class.IsAnonymous() {
 		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
+		c.mayWrite = c.closeConnection != nil && (class == Urgent || class == AppendStream)
 	}
 	switch class {
 	case ReadStream:
@@ -119,7 +121,7 @@ func (c *Call) interrupt(cause error) {
 			// A context does not interrupt a blocked read or write.
 			controller := http.NewResponseController(c.writer.ResponseWriter)
 			_ = controller.SetReadDeadline(time.Now())
-			if c.closeConnection == nil {
+			if !c.mayWrite && (c.closeConnection == nil || !errors.Is(cause, ErrClosing)) {
 				_ = controller.SetWriteDeadline(time.Now().Add(errorWriteTimeout))
 				return
 			}
@@ -170,7 +172,7 @@ func (c *Call) endResponse() {
 		<-c.interrupted // the writer is invalid once the handler returns
 		_ = controller.Flush()
 		c.isFlushed.Store(true)
-	case c.closeConnection != nil:
+	case c.mayWrite:
 		// What follows the flush needs no flow-control window, and the port ends a connection whose socket blocks.
 		defer time.AfterFunc(finalWriteTimeout, c.closeConnection).Stop()
 		_ = controller.Flush()
@@ -182,7 +184,7 @@ func (c *Call) endResponse() {
 // refuse answers a call that was not admitted with err.
 func (c *Call) refuse(request *http.Request, err error) {
 	c.cancel(err)
-	if c.closeConnection == nil {
+	if !c.mayWrite {
 		WriteRefusal(c.writer.ResponseWriter, request, err)
 		return
 	}

@@ -182,27 +182,30 @@ func TestInterruptedAppendWhoseResponseIsBlockedLosesItsConnection(t *testing.T)
 	}
 }
 
-func TestBlockedResponseOfAWriteOrAGRPCCallIsNeverReset(t *testing.T) {
+func TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop(t *testing.T) {
 	t.Parallel()
 	const windowBytes = 64 << 10
 	for name, test := range map[string]struct {
-		class       admission.Class
-		contentType string
-		isStopping  bool
+		class                                      admission.Class
+		isStopping, isEvicted, isExpectedToBeReset bool
 	}{
-		"end of an append":     {class: admission.Urgent, contentType: "application/json"},
-		"end of a gRPC read":   {class: admission.Unary, contentType: "application/grpc"},
-		"stop of a gRPC watch": {class: admission.ReadStream, contentType: "application/grpc", isStopping: true},
+		"end of an append":   {class: admission.Urgent},
+		"stop of a watch":    {class: admission.ReadStream, isStopping: true},
+		"end of a read":      {class: admission.Unary, isExpectedToBeReset: true},
+		"eviction of a read": {class: admission.Unary, isEvicted: true, isExpectedToBeReset: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			controller, ended := admission.NewController(0), make(chan struct{})
 			url, newClient := startPort(t, DefaultLimits, func(w http.ResponseWriter, request *http.Request) {
 				defer close(ended)
-				controller.Serve(w, request, test.class, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				controller.Serve(w, request, test.class, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+					if test.isEvicted {
+						admission.GetCall(request.Context()).InterruptOnError(func() error { return io.ErrNoProgress })
+					}
 					_, _ = w.Write(make([]byte, windowBytes))
 					_, _ = w.Write([]byte("the buffered end"))
-					if test.isStopping {
+					if test.isStopping || test.isEvicted {
 						_, _ = io.Copy(w, zeroReader{})
 					}
 				}))
@@ -211,7 +214,7 @@ func TestBlockedResponseOfAWriteOrAGRPCCallIsNeverReset(t *testing.T) {
 			transport, _ := caller.Transport.(*http.Transport)
 			transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes}
 			request := testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
-			request.Header.Set("Content-Type", test.contentType)
+			request.Header.Set("Content-Type", "application/grpc")
 			response, err := caller.Do(request)
 			if err != nil {
 				t.Fatal(err)
@@ -223,8 +226,9 @@ func TestBlockedResponseOfAWriteOrAGRPCCallIsNeverReset(t *testing.T) {
 				time.Sleep(6 * time.Second) // beyond the timeout of a response's end
 			}
 			<-ended
-			if _, err := io.Copy(io.Discard, response.Body); err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") {
-				t.Errorf("the response ends with %v, expected a broken connection", err)
+			_, err = io.Copy(io.Discard, response.Body)
+			if err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") != test.isExpectedToBeReset {
+				t.Errorf("the response ends with %v, expected a failure, and a reset %t", err, test.isExpectedToBeReset)
 			}
 		})
 	}
