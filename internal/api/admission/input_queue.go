@@ -12,8 +12,13 @@ import (
 const (
 	// maxUnqueuedCalls is how many calls a connection can have in progress before its reads wait for its input.
 	maxUnqueuedCalls = 64
-	// maxInputWait limits the wait of the first queued read, so that endless input cannot starve the reads.
+	// maxInputWait limits the wait of the first queued read.
 	maxInputWait = 10 * time.Millisecond
+	// Endless input, such as that of refused calls, must not starve the reads. So their waits have a budget, which covers
+	// a burst of the most reads that a node admits, and refills by 1/waitRefillDivisor of the time that passes. Decoding
+	// takes about a quarter of a read's time, so a finite backlog still drains.
+	maxWaitBudget     = time.Second
+	waitRefillDivisor = 3
 )
 
 // InputQueue starts the reads of one HTTP/2 connection only once its input is decoded. The server decodes requests in
@@ -25,6 +30,10 @@ type InputQueue struct {
 	head, drained chan struct{}
 	callCount     atomic.Int32
 	isDecoding    atomic.Bool
+
+	// head guards the used part of maxWaitBudget, as of refilledAt.
+	usedBudget time.Duration
+	refilledAt time.Time
 }
 
 type inputQueueKey struct{}
@@ -64,6 +73,12 @@ func (q *InputQueue) waitUntilDrained() {
 	if q.isDrained() {
 		return
 	}
+	start := time.Now()
+	q.usedBudget, q.refilledAt = max(q.usedBudget-start.Sub(q.refilledAt)/waitRefillDivisor, 0), start
+	if q.usedBudget >= maxWaitBudget {
+		return
+	}
+	defer func() { q.usedBudget += time.Since(start) }()
 	timeout := time.NewTimer(maxInputWait)
 	defer timeout.Stop()
 	for isDrained := false; !isDrained; isDrained = q.isDrained() {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,12 +14,16 @@ import (
 )
 
 func TestReadsOfAConnectionYieldToItsInputWithoutStarving(t *testing.T) {
-	for name, isInSocket := range map[string]bool{"input in the socket": true, "input in the decoder": false} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { testInputQueue(t, isInSocket) }) })
+	for _, isInSocket := range []bool{true, false} {
+		for _, isEndless := range []bool{true, false} {
+			t.Run(fmt.Sprintf("input in the socket %t, endless %t", isInSocket, isEndless), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { testInputQueue(t, isInSocket, isEndless) })
+			})
+		}
 	}
 }
 
-func testInputQueue(t *testing.T, isInSocket bool) {
+func testInputQueue(t *testing.T, isInSocket, isEndless bool) {
 	const readCount, timeoutCount = 1000, 10
 	var hasUnreadInput atomic.Bool
 	hasUnreadInput.Store(isInSocket)
@@ -60,10 +65,14 @@ func testInputQueue(t *testing.T, isInSocket bool) {
 	const unqueuedCount = maxUnqueuedCalls + 2
 	checkStarted("before any timeout", unqueuedCount, unqueuedCount)
 	time.Sleep(timeoutCount * maxInputWait)
-	checkStarted("beside endless input", unqueuedCount+1, unqueuedCount+timeoutCount)
+	checkStarted("during a burst", unqueuedCount+1, unqueuedCount+timeoutCount)
 
-	hasUnreadInput.Store(false)
-	queue.SetDecoding(false)
-	time.Sleep(readCount * maxInputWait / 10)
-	checkStarted("after the input", readCount+2, readCount+2)
+	if isEndless {
+		time.Sleep(2 * maxWaitBudget)
+	} else {
+		hasUnreadInput.Store(false)
+		queue.SetDecoding(false)
+		time.Sleep(maxWaitBudget / 2)
+	}
+	checkStarted("in the end", readCount+2, readCount+2)
 }
