@@ -16,9 +16,6 @@ const (
 	maxQueuedBytes = 48 << 20
 	// requestOverheadBytes is charged for the bookkeeping of each request or record.
 	requestOverheadBytes = 1 << 10
-	// minRenewingReceipts are the receipts that a batch must get per requestTimeout to continue. Batches share a slow
-	// key evenly, so this also bounds how many do.
-	minRenewingReceipts = 16
 )
 
 // operation is a request in progress. Whoever wins finish calls its done function.
@@ -29,8 +26,8 @@ type operation struct {
 	size       int64
 	isFinished atomic.Bool
 	onError    func(error)
-	// receiptCount counts the signatures since the deadline was set.
-	receiptCount atomic.Int32
+	// hasNewReceipt reports a signature since the deadline was set.
+	hasNewReceipt atomic.Bool
 	// abandoned, unless it is nil, is closed once the caller has left.
 	abandoned <-chan struct{}
 }
@@ -140,7 +137,7 @@ func (t *operationTable) renewBatches(isDue func(*operation) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := 0; index < len(t.pending) && isDue(t.pending[index]); {
-		if due := t.pending[index]; due.receiptCount.Swap(0) >= minRenewingReceipts && due.isAwaited() {
+		if due := t.pending[index]; due.hasNewReceipt.Swap(false) && due.isAwaited() {
 			due.deadline = t.getTime().Add(requestTimeout)
 			t.pending = append(slices.Delete(t.pending, index, index+1), due)
 		} else {

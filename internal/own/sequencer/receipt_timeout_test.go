@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -46,7 +48,8 @@ func TestBatchOutlivesItsTimeoutWhileItsReceiptsAreSigned(t *testing.T) {
 		hasAlarm, isExpectedToSucceed bool
 	}{
 		"slow token":       {signatureTime: 20 * time.Millisecond, isExpectedToSucceed: true},
-		"overloaded token": {signatureTime: time.Second},
+		"shared token":     {signatureTime: 4 * time.Second, isExpectedToSucceed: true},
+		"overloaded token": {signatureTime: 6 * time.Second},
 		"caller has left":  {signatureTime: 20 * time.Millisecond, abandoned: left},
 		"signing alarm":    {signatureTime: 20 * time.Millisecond, hasAlarm: true},
 	} {
@@ -73,5 +76,29 @@ func TestBatchOutlivesItsTimeoutWhileItsReceiptsAreSigned(t *testing.T) {
 		if failure == nil {
 			t.Errorf("%s: the batch has outlived two timeouts without a signature", name)
 		}
+	}
+}
+
+func TestBatchesThatTimeOutInTheQueueOfATokenTakeNoSignature(t *testing.T) {
+	operations, receipts := operationTable{getTime: time.Now}, new(receiptSigner)
+	var batches []*appendBatch
+	var signatureCount atomic.Int32
+	key := observedSigner{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), func() {
+		signatureCount.Add(1)
+		time.Sleep(50 * time.Millisecond) // The other jobs start meanwhile.
+		operations.failAll(ErrUnavailable)
+	}}
+	for range 8 {
+		batches = append(batches, &appendBatch{
+			operation: operations.addInternal(), results: make([]AppendResult, 1), signers: []crypto.Signer{key},
+		})
+	}
+	var jobs sync.WaitGroup
+	for index := range batches {
+		jobs.Go(func() { receipts.signShare(batches[index:index+1], 0, 1) })
+	}
+	jobs.Wait()
+	if count := signatureCount.Load(); count != 1 {
+		t.Errorf("the key has made %d signatures, expected 1", count)
 	}
 }

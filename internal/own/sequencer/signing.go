@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
@@ -64,6 +65,9 @@ type receiptSigner struct {
 
 	// queue has the batches of the current callback.
 	queue []*appendBatch
+	// tokenMutex keeps the jobs that wait for a token out of its own queue, where a job cannot give up, and where
+	// publication would wait for all of them.
+	tokenMutex sync.Mutex
 }
 
 // enqueue chooses the key of each receipt of a batch, for startJobs.
@@ -146,10 +150,22 @@ func (r *receiptSigner) signShare(batches []*appendBatch, job, jobCount int) {
 	for _, batch := range batches {
 		for i := job; i < len(batch.results) && !batch.operation.IsFinished(); i += jobCount {
 			if batch.signers[i] != nil {
-				r.signReceipt(batch.signers[i], &batch.results[i])
-				batch.operation.receiptCount.Add(1)
+				r.signInTurn(batch, i)
 			}
 		}
+	}
+}
+
+// signInTurn signs the receipt at index, unless its batch times out while other jobs use the token.
+func (r *receiptSigner) signInTurn(batch *appendBatch, index int) {
+	key := batch.signers[index]
+	if !signer.IsInMemory(key) {
+		r.tokenMutex.Lock()
+		defer r.tokenMutex.Unlock()
+	}
+	if !batch.operation.IsFinished() {
+		r.signReceipt(key, &batch.results[index])
+		batch.operation.hasNewReceipt.Store(true)
 	}
 }
 
