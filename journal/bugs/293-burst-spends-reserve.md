@@ -11,6 +11,6 @@
 - **Test.** simulator `TestBurstOfLargeAppendsStopsAtTheRoomOfEachDisk`.
 - **Failed attempts.** At first the records in flight had to leave a quarter of the reserve. A model that acted as a tester showed
   that refusing them blocks all erasures (`TestFullFollowersTakeTheRecordsInFlightIfTheyFitAtAll`). That still happens if another
-  program fills both followers while more than their reserve is in flight.
+  program fills both followers while more than their reserve is in flight (`records_in_flight_exceed_reserve.py`).
 - **Cost.** A field in `SpaceReport`, which a node with under 512 MiB of room sends up to four times a second. Near the limit, an
   append that would have fitted can time out.
