@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"bytes"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,3 +65,36 @@ type closingHandler struct{}
 func (closingHandler) HandleOpen(opened network.Link) { opened.Close(nil) }
 func (closingHandler) HandleReadable(network.Link)    {}
 func (closingHandler) HandleClose(network.Link)       {}
+
+// The holder of a replaced certificate may stop after a few attempts.
+func TestReplacedCertificateIsLoggedAfterManyOtherRefusals(t *testing.T) {
+	var replacedCount atomic.Int64
+	acceptor := startNode(t, makePeer(2, 0), func(options *Options) {
+		options.Logger = slog.New(slog.NewTextHandler(writerFunc(func(line []byte) {
+			if bytes.Contains(line, []byte("has replaced")) {
+				replacedCount.Add(1)
+			}
+		}), nil))
+	})
+	self := makePeer(1, 0)
+	key, successor := endpoint{Mesh, acceptor.options.Self}, startNode(t, self)
+	acceptor.SetTargets([]Target{{Peer: self}})
+	successor.installCertificate(t, time.Now(), time.Now().Add(time.Hour))
+	successor.SetTargets([]Target{acceptor.getTarget()})
+	await(t, acceptor.mesh.opened)
+	const refusalCount = 20
+	for range refusalCount {
+		_ = tryDial(t, makePeer(3, 0), key, acceptor.getAddress())
+	}
+	if err := tryDial(t, self, key, acceptor.getAddress()); err == nil {
+		t.Fatal("the replaced certificate is accepted")
+	}
+	waitUntil(t, "the refusal is logged", func() bool { return replacedCount.Load() > 0 })
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(data)
+	return len(data), nil
+}

@@ -70,6 +70,8 @@ func (t *Transport) connect(ctx context.Context, h *handshake, address string) (
 
 func (t *Transport) acceptConnections(listener net.Listener) {
 	failureLog := rate.Sometimes{First: 10, Interval: failureLogInterval}
+	// A replaced machine stops dialing within seconds, so other refusals must not hide its attempts.
+	replacementLog := rate.Sometimes{Interval: minDocumentInterval}
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -96,7 +98,11 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			if err == nil {
 				t.serveLink(l)
 			} else if t.ctx.Err() == nil {
-				failureLog.Do(func() {
+				selectedLog := &failureLog
+				if errors.As(err, new(replacedCertificateError)) {
+					selectedLog = &replacementLog
+				}
+				selectedLog.Do(func() {
 					t.options.Logger.Warn("refused connection", "address", connection.RemoteAddr().String(), "error", err)
 				})
 			}

@@ -43,9 +43,14 @@ func (t *Transport) checkGeneration(peer network.Peer, certificate *x509.Certifi
 	if generation.Get(certificate) >= latest {
 		return nil
 	}
-	return fmt.Errorf("node %s presents its certificate of %s, which that of %s has replaced; "+
-		"a new one needs --later-than %[3]s", peer, generation.Format(generation.Get(certificate)), generation.Format(latest))
+	const format = "node %s presents its certificate of %s, which that of %s has replaced; a new one needs --later-than %[3]s"
+	return replacedCertificateError{
+		fmt.Errorf(format, peer, generation.Format(generation.Get(certificate)), generation.Format(latest)),
+	}
 }
+
+// replacedCertificateError is the refusal of checkGeneration.
+type replacedCertificateError struct{ error }
 
 func isSameCertificate(first, second *tls.Certificate) bool {
 	return bytes.Equal(first.Certificate[0], second.Certificate[0])
