@@ -162,13 +162,13 @@ func New(options Options) (*Server, error) {
 		view:       view,
 		accessLog:  accessLog,
 		references: references,
-		decisions: decisions.Start(decisions.Options{
-			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
-			Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
-			FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
-			GetHistory: func() uint64 { return options.Sequencer.Status().History },
-		}),
 	}
+	shared.decisions = decisions.Start(decisions.Options{
+		Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
+		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
+		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
+		GetHistory: func() uint64 { return options.Sequencer.Status().History }, IsBlockLost: shared.isBlockLost,
+	})
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}
 	s := &Server{backend: shared, admission: admission.NewController(options.MaxConnections), routes: http.NewServeMux()}

@@ -3,6 +3,7 @@ package decisions
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"log/slog"
 	"slices"
@@ -40,7 +41,7 @@ type world struct {
 	roster atomic.Pointer[roster.Roster]
 	proofs atomic.Pointer[[]*block.EquivocationProof]
 
-	isOverloaded, isRecovering atomic.Bool
+	isOverloaded, isRecovering, areMissingBlocksLost atomic.Bool
 }
 
 func newWorld(t testing.TB, memberCount int) *world {
@@ -220,6 +221,7 @@ func (n *node) start() {
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
 		Space: &n.budget, GetHistory: n.own.history.Load,
+		IsBlockLost: func(context.Context, block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})
 }
 

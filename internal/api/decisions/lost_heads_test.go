@@ -3,6 +3,8 @@ package decisions
 import (
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 )
@@ -75,4 +77,25 @@ func TestVerdictThatReturnsAfterItsLossIsFlagged(t *testing.T) {
 	if len(changes) != 1 || changes[0].Decision.State != decision.Committed || !changes[0].MayRepeat {
 		t.Errorf("the changes are %+v, expected the commit with MayRepeat", changes)
 	}
+}
+
+func TestCursorBeyondAShorterChainResumesOnceNoNeighborHasItsHead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	before, after := w.startNode(), w.startNode()
+	proposal := w.proposeAs(1, w.newRule(1, 0))
+	_, err := before.decideOn(proposal, block.VerdictApprove)
+	must(t, err)
+	lost := w.chains[1].Fork(proposal.Block.Sequence)
+	lost.Extend(3)
+	answer(w.chains[1], proposal, block.VerdictCommit)
+	before.receive(w.chains[0], lost)
+	after.receive(w.chains...)
+	_, cursor := before.readChanges("", 100)
+	if changes, _, err := after.tryReadChanges(cursor, 100); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a node that may lag returns %+v and %v, expected unavailable", changes, err)
+	}
+	w.areMissingBlocksLost.Store(true)
+	changes, _ := after.readChanges(cursor, 100)
+	expectRepeated(t, changes, proposal, decision.Committed)
 }

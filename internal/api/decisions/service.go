@@ -35,6 +35,8 @@ type Options struct {
 	Sequencer Sequencer
 	// GetHistory returns sequencer.Status.History.
 	GetHistory func() uint64
+	// IsBlockLost reports whether neither the node nor its neighbors hold a block.
+	IsBlockLost func(context.Context, block.ID) (bool, error)
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
@@ -62,7 +64,8 @@ type Service struct {
 	searches interruptedSearches
 	sweeps   sweepPasses
 
-	getHistory func() uint64
+	getHistory  func() uint64
+	isBlockLost func(context.Context, block.ID) (bool, error)
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup
@@ -81,7 +84,7 @@ func Start(options Options) *Service {
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}
-	s.getHistory = options.GetHistory
+	s.getHistory, s.isBlockLost = options.GetHistory, options.IsBlockLost
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

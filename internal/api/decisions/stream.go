@@ -13,6 +13,9 @@ import (
 // maxListedChanges bounds the memory of a stream. One that is further behind visits all rows.
 const maxListedChanges = 128 << 10
 
+// headWait leaves a second of maxLag for the neighbors to say whether a head of a cursor is lost.
+const headWait = maxLag - time.Second
+
 // Stream returns each change once. It is not safe for concurrent use.
 type Stream struct {
 	service *Service
@@ -87,11 +90,11 @@ func (s *Service) listMissing(position *Position) (missing []block.ID, err error
 	return missing, nil
 }
 
-// waitForBlocks waits up to maxLag for the heads of position. After that it returns those of other members that may
-// never arrive: their creator is barred, or the node holds another block of that sequence.
+// waitForBlocks waits up to headWait for the heads of position. After that it returns those of other members that may
+// never arrive: their creator is barred, the node holds another block of that sequence, or no neighbor holds them.
 func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost []block.ID, _ error) {
 	var missing []block.ID
-	for timeout := time.After(maxLag); timeout != nil; {
+	for timeout := time.After(headWait); timeout != nil; {
 		storeChanged := s.tracker.store.Changed()
 		var err error
 		if missing, err = s.listMissing(position); len(missing) == 0 {
@@ -118,7 +121,11 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 	for _, head := range missing {
 		isReplaced := head.Creator != s.self && head.Sequence <= s.view.Head(head.Creator).Sequence
 		if !isReplaced && !barred.isBarred(head.Creator) {
-			return nil, errNotCaughtUp
+			if isLost, err := s.isBlockLost(ctx, head); err != nil {
+				return nil, err
+			} else if !isLost {
+				return nil, errNotCaughtUp
+			}
 		}
 		if head.Creator != s.self {
 			lost = append(lost, head)
