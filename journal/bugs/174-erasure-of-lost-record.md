@@ -16,7 +16,8 @@ The search for that record first stopped at block 4,096, which a member that onl
 
 **Second fix.** After a bootstrap, or from a backup without records, the nodes lack that salt. The erasure then recorded nothing, and an
 acknowledged one was undone by a backup that lacked the salt. Each erasure of a lost record now also has a tag from a secret of the signing
-key, and the scan tries the secrets of all keys that the node has. It waits while the current key is present but cannot sign.
+key, and the scan tries the secrets of all keys that the node has. It waits while the current key is present but cannot sign, unless the member is barred
+(`TestRestoredBarredMemberReadsWithoutAWorkingSigningKey`).
 
 **Rejected.** A tag from the block's hash would need no secret, but would tell every member which record was erased. A rotation could
 carry the old secret, encrypted under the new key, but every rotation would then show an unreadable tag in audits, and a lost key has none to pass on.

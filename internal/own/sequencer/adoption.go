@@ -147,7 +147,8 @@ func (s *erasureScan) isComplete() bool {
 	return s.tagCursor > s.lastSequence && (s.recordCursor > s.lastSequence || len(s.tagSequences) == 0)
 }
 
-func (a *adopter) startErasureScan() {
+// startErasureScan waits for the current signing key unless isBarred: a barred member may have disabled that for good.
+func (a *adopter) startErasureScan(isBarred bool) {
 	if a.scan != nil {
 		return
 	}
@@ -159,7 +160,7 @@ func (a *adopter) startErasureScan() {
 	}
 	a.scan = scan
 	a.deriveKeySecrets(func(secrets []*block.Salt, err error) error {
-		if err != nil && a.scan == scan {
+		if err != nil && !isBarred && a.scan == scan {
 			a.logger.Warn("the erasures of adopted blocks cannot be repeated yet", "error", err)
 			a.scan = nil
 		}

@@ -271,7 +271,7 @@ func (c *confirmer) confirmChain() error {
 		c.waitingFor = missingReport
 	case c.chain.UnresolvedSequence() != 0:
 		c.waitingFor = "the repetition of the erasures that adopted blocks record"
-		c.adopter.startErasureScan()
+		c.adopter.startErasureScan(c.isBarred())
 	default:
 		c.confirm(c.chain.Head().Sequence)
 		c.logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)

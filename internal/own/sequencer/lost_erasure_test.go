@@ -72,3 +72,19 @@ func TestRestoreRepeatsErasuresOnceTheSigningKeyWorks(t *testing.T) {
 type failingSigner struct{ crypto.Signer }
 
 func (failingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) { return nil, io.EOF }
+
+func TestRestoredBarredMemberReadsWithoutAWorkingSigningKey(t *testing.T) {
+	c := startCluster(t, 1)
+	ids := c.nodes[0].appendRecords(2)
+	backup := c.nodes[0].takeBackup()
+	c.nodes[0].countErasures(ids[1])
+	c.clock.RunFor(time.Second)
+	c.barredMember = c.member.ID
+	c.installKeys(signer.Key{Signer: failingSigner{c.member.SigningKey}, Credential: c.member.Credential})
+	c.startRestored(backup)
+	c.clock.RunFor(20 * time.Second)
+	c.nodes[0].OverridePeers()
+	c.clock.RunFor(20 * time.Second)
+	c.expectContentState(ids[0], sequencer.ContentAvailable)
+	c.expectContentState(ids[1], sequencer.ContentErased)
+}
