@@ -7,6 +7,7 @@
 - **Cause.** Only a barred creator, or another block at that sequence, made a head count as lost.
 - **Fix.** The node also asks its siblings and peers, as for a block cursor. If none holds the head, that member's decisions are
   sent again with `may_repeat`.
-- **Test.** decisions `TestCursorBeyondAShorterChainResumesOnceNoNeighborHasItsHead`, and both testers' scripts.
+- **Test.** decisions `TestCursorBeyondAShorterChainResumesOnceNoNeighborHasItsHead`, and both testers' scripts, one with a socket
+  timeout of 8 s in place of 3 s.
 - **Failed attempts.** None.
-- **Cost.** Such a watch starts after 1 s, and up to 1 s more per lost head.
+- **Cost.** Such a watch starts after 2 to 4 s, as a block cursor is refused.

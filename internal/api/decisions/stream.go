@@ -13,8 +13,8 @@ import (
 // maxListedChanges bounds the memory of a stream. One that is further behind visits all rows.
 const maxListedChanges = 128 << 10
 
-// headWait leaves a second of maxLag for the neighbors to say whether a head of a cursor is lost.
-const headWait = maxLag - time.Second
+// headWait is how long a watch waits for the heads of its cursor before it asks whether one is lost.
+const headWait = time.Second
 
 // Stream returns each change once. It is not safe for concurrent use.
 type Stream struct {
