@@ -1,4 +1,4 @@
-# 369: a cut link between two partners stops three running nodes (open)
+# 422: a cut link between two partners stops three running nodes (open)
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** Two nodes paired, the link between them failed, and the third returned to both. No node appended or reported
