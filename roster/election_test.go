@@ -212,6 +212,14 @@ func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 			t.Errorf("%s: a proposal that ratifies the void revocation is accepted", name)
 		}
 	}
+
+	// The governors in office have signed a routine amendment whose authority is the void removal.
+	routine := signAs(withRemovals, newAdmission(5), 0, 1, 2)
+	proposal := must(genuine.Propose(newReplacement(2)))
+	proposal.ChangeGovernors.Ratified = []block.Hash{must(roster.DecodeUpdate(routine)).Hash()}
+	if must(withRemovals.PinAll([][]byte{routine})).CheckRatifiedSigners(proposal) == nil {
+		t.Error("a proposal that ratifies the void removal through a routine amendment is accepted")
+	}
 }
 
 func TestProposalStaysSignableAfterTheRemovalOfASignerOfWhatItRatifies(t *testing.T) {

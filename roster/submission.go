@@ -126,7 +126,7 @@ func (r *Roster) checkGovernorChange(amendment *Amendment) error {
 
 // CheckRatifiedSigners is for a governor whose roster comes from files. Those carry no votes, so whoever supplies them
 // chooses what is in effect. It refuses a change of governors that ratifies an amendment unless the change builds on it
-// anyway, or the governors have passed it or an amendment that builds on it. Both the change's signers and the
+// anyway, or the governors have passed it or, unless it changes governors, an amendment that builds on it. Both the change's signers and the
 // governors of r must have, so it suffices that one of the two sets is really in office.
 func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	if change.ChangeGovernors == nil {
@@ -136,7 +136,7 @@ func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	if err != nil {
 		return err
 	}
-	pending := r.listDependencies(&Amendment{Authority: change.Authority, Removals: change.Removals})
+	pending := r.listClosure(r.listDependencies(&Amendment{Authority: change.Authority, Removals: change.Removals}))
 	for _, update := range r.held {
 		if r.isInEffect[update.encoded.Hash] &&
 			signers.checkSigners(update.Amendment, r.isLegacyAuthority(change.Authority)) == nil &&
@@ -148,8 +148,10 @@ func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	for _, update := range r.listClosure(pending) {
 		isConfirmed[update.encoded.Hash] = true
 	}
-	for _, hash := range change.ChangeGovernors.Ratified {
-		if r.isInEffect[hash] && !isConfirmed[hash] {
+	for _, update := range r.listClosure(r.listDependencies(change)) {
+		// The signers of an amendment have not checked the changes of governors that it builds on.
+		hash := update.encoded.Hash
+		if r.isInEffect[hash] && (!isConfirmed[hash] || update.ChangeGovernors != nil && !slices.Contains(pending, update)) {
 			return fmt.Errorf("the change of governors ratifies amendment %s, which too few of the governors in office have "+
 				"signed; export the amendments from your own nodes, and propose it again from those", hash)
 		}
