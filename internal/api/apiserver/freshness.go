@@ -43,7 +43,7 @@ func (s *backend) checkCurrent() error {
 	if err := s.Replica.CheckCurrent(); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
-	return nil
+	return s.checkGraphPresent()
 }
 
 func (s *backend) checkRecovered() error {

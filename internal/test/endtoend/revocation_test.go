@@ -141,7 +141,7 @@ func TestBarredMemberThatIsRestoredWithoutItsGraphReportsNoState(t *testing.T) {
 		}
 	}
 	restoreBarredMember(t, revoked, path)
-	for _, command := range [][]string{{"decisions", "list"}, {"decisions", "show", id}, {"get", id}, {"list"}} {
+	for _, command := range [][]string{{"decisions", "list"}, {"decisions", "show", id}, {"get", id}, {"list"}, {"watch"}} {
 		requireLaceFails(t, "has no graph", append([]string{"--profile", revoked.Profile}, command...)...)
 	}
 	d.expectText(d.run(revoked, "content", id, "--terms"), "100")
