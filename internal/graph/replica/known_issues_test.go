@@ -1,20 +1,18 @@
 package replica_test
 
 import (
-	"flag"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/testquota"
 )
 
-var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
-
 // The process loses the CPU while it sends each request. testdata/known-issues runs this test.
 func TestStarvedNodeWalksThroughAnHonestPastWithoutPauses(t *testing.T) {
-	if !*runsKnownIssues {
+	if !*replica.RunsKnownIssues {
 		t.Skip("it is expected to fail; -known-issues runs it")
 	}
 	const rangeCount = 60

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"flag"
 	"slices"
 	"strings"
 	"testing"
@@ -70,7 +71,11 @@ func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
 	}
 }
 
-func TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone(t *testing.T) {
+// RunsKnownIssues also serves the external tests.
+var RunsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
+
+// runFullNode runs a full node that no sibling counts, and whose archive has another store's file at existingPath.
+func runFullNode(t *testing.T, existingPath string) *node {
 	m := newMesh(t, 3, 1)
 	n := m.getNode(0, 0)
 	n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
@@ -81,11 +86,25 @@ func TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone(t *testing.T) {
 		m.publish(1, 200)
 		m.RunFor(50 * time.Millisecond)
 	}
-	const successorsPath = "archive/00000003.log"
-	testnetwork.Must(0, durable.ReplaceFile(n.disk.FS(), successorsPath, []byte("successor")))
+	testnetwork.Must(0, durable.ReplaceFile(n.disk.FS(), existingPath, []byte("successor")))
 	n.restorer.space = &diskspace.Budget{}
 	n.restorer.space.SetMeasurement(diskspace.Measurement{IsLow: true})
 	m.RunFor(3 * scrubInterval)
+	return n
+}
+
+func TestFullNodeThatNoSiblingCountsFreesSpaceBesideAStaleArchive(t *testing.T) {
+	if !*RunsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	if _, err := runFullNode(t, "archive/00000001.log").disk.FS().Stat("archive/00000002.log"); err != nil {
+		t.Errorf("the node has freed no space: %v", err)
+	}
+}
+
+func TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone(t *testing.T) {
+	const successorsPath = "archive/00000003.log"
+	n := runFullNode(t, successorsPath)
 	if _, err := n.disk.FS().Stat("archive/00000002.log"); err != nil {
 		t.Errorf("the node has freed no space: %v", err)
 	}
