@@ -50,6 +50,8 @@ type cursor struct {
 	noticeHistory uint64
 	// lostHeads has, for each member, the highest head that the cursor has named and a node has not received.
 	lostHeads []block.ID
+	// lastRecordAtLoss is the last own block that the stream had reached when it lost one of those heads.
+	lastRecordAtLoss uint64
 	// earlierLoss is set in a cursor of an earlier format, until it is converted.
 	earlierLoss *lossSummary
 }
@@ -92,7 +94,8 @@ func readProgress(reader *binenc.Reader, readPosition func(*binenc.Reader) *Posi
 
 func (c *cursor) encode(self block.MemberID) string {
 	data := binary.AppendUvarint(append([]byte{cursorVersion}, self[:]...), c.notices.count)
-	data = c.appendEncoding(appendIDs(encodeIntegers(data, c.notices.digest, c.noticeHistory), c.lostHeads))
+	data = appendIDs(encodeIntegers(data, c.notices.digest, c.noticeHistory), c.lostHeads)
+	data = c.appendEncoding(binary.AppendUvarint(data, c.lastRecordAtLoss))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, c.lastErasedRecord), c.unprovenErasure)
 	if earlier := c.beforeRestore; earlier != nil {
 		if data = append(earlier.appendEncoding(data), 0); earlier.hasErasure {
@@ -113,13 +116,15 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	case cursorVersion, ownedCursorVersion:
 		reader.ReadInto("member", owner[:])
 		notices := noticeSet{readSequence(&reader), reader.ReadUint64("digest of the notices")}
-		var history uint64
+		var history, lastRecordAtLoss uint64
 		var lostHeads []block.ID
 		if version == cursorVersion {
 			history, lostHeads = reader.ReadUint64("history of the notices"), readIDs(&reader)
+			lastRecordAtLoss = readSequence(&reader)
 		}
 		decoded = readCursor(&reader)
 		decoded.notices, decoded.noticeHistory, decoded.lostHeads = notices, history, lostHeads
+		decoded.lastRecordAtLoss = lastRecordAtLoss
 	case anonymousCursorVersion:
 		decoded = readCursor(&reader)
 	case format3CursorVersion:

@@ -11,7 +11,10 @@ import (
 // member's decisions to be delivered. The stream sends them again, with MayRepeat.
 
 // passLostHeads removes the members of heads from the cursor's positions.
-func (c *cursor) passLostHeads(heads []block.ID) {
+func (c *cursor) passLostHeads(heads []block.ID, self block.MemberID) {
+	if len(heads) > 0 {
+		c.lastRecordAtLoss = max(c.lastRecordAtLoss, c.getEnd().heads[self].Sequence)
+	}
 	progresses := []*progress{&c.progress}
 	if c.beforeRestore != nil {
 		progresses = append(progresses, &c.beforeRestore.progress)
@@ -36,13 +39,17 @@ func (c *cursor) mayHavePassed(id block.ID) bool {
 	})
 }
 
-// mayRepeatLostChange reports whether the stream may have delivered a change before it lost a head.
+// mayRepeatLostChange reports whether the stream may have delivered a change before it lost a head. A member
+// can give a lost verdict again, in a block of any sequence.
 func (c *cursor) mayRepeatLostChange(change *Change) bool {
-	if change.Answer != nil {
-		return c.mayHavePassed(change.Answer.Block)
+	mayRepeat := func(a Answer) bool {
+		return c.mayHavePassed(a.Block) || change.Decision.Record.Sequence <= c.lastRecordAtLoss &&
+			slices.ContainsFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == a.Block.Creator })
 	}
-	return change.Kind == Reevaluated &&
-		slices.ContainsFunc(change.Decision.Answers, func(a Answer) bool { return c.mayHavePassed(a.Block) })
+	if change.Answer != nil {
+		return mayRepeat(*change.Answer)
+	}
+	return change.Kind == Reevaluated && slices.ContainsFunc(change.Decision.Answers, mayRepeat)
 }
 
 // withoutMember returns the position of a stream that has not followed the decisions of member.

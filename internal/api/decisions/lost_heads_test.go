@@ -99,3 +99,39 @@ func TestCursorBeyondAShorterChainResumesOnceNoNeighborHasItsHead(t *testing.T) 
 	changes, _ := after.readChanges(cursor, 100)
 	expectRepeated(t, changes, proposal, decision.Committed)
 }
+
+func TestVerdictThatIsGivenAgainAfterItsLossIsFlagged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	before, after := w.startNode(), w.startNode()
+	proposal := w.proposeAs(1, w.newRule(1, 0))
+	_, err := before.decideOn(proposal, block.VerdictApprove)
+	must(t, err)
+	lost := w.chains[1].Fork(proposal.Block.Sequence)
+	answer(lost, proposal, block.VerdictCommit)
+	w.chains[1].Extend(3)
+	before.receive(w.chains[0], lost)
+	after.receive(w.chains...)
+	_, cursor := before.readChanges("", 100)
+	changes, cursor := after.readChanges(cursor, 100)
+	expectRepeated(t, changes, proposal, decision.Approved)
+
+	later := w.proposeAs(1, w.newRule(1, 0))
+	_, err = after.decideOn(later, block.VerdictApprove)
+	must(t, err)
+	answer(w.chains[1], proposal, block.VerdictCommit)
+	answer(w.chains[1], later, block.VerdictCommit)
+	after.receive(w.chains...)
+	changes, _ = after.readChanges(cursor, 100)
+	commitCount := 0
+	for _, change := range changes {
+		if change.Decision.State == decision.Committed {
+			if commitCount++; change.MayRepeat != (change.Decision.ID == proposal.Block) {
+				t.Errorf("the commit %+v has MayRepeat %t, expected it only for the earlier decision", change, change.MayRepeat)
+			}
+		}
+	}
+	if commitCount != 2 {
+		t.Errorf("the changes are %+v, expected two commits", changes)
+	}
+}

@@ -45,7 +45,7 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	if err != nil {
 		return nil, err
 	}
-	w.cursor.passLostHeads(lostHeads)
+	w.cursor.passLostHeads(lostHeads, s.self)
 	head, err := s.tracker.catchUp(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,11 @@
+# 428: a commit that was lost and given again arrived twice without `may_repeat`
+
+- **Found by** a model that acted as a tester, on real processes. The fixes of 380 and 421 had opened it.
+- **How it showed.** A reader had booked a commit that two restores then lost everywhere. The proposer committed again, and the
+  watch reported that as a first commit.
+- **Cause.** Only verdicts up to the lost head's sequence were flagged.
+- **Fix.** The cursor also keeps the own chain's end at the loss, and flags every verdict of that member on a decision from before
+  it.
+- **Test.** decisions `TestVerdictThatIsGivenAgainAfterItsLossIsFlagged`; the tester's script.
+- **Failed attempts.** None.
+- **Cost.** The first commits of that member's decisions that were open at the loss are flagged too, and need a review.
