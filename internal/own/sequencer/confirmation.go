@@ -408,7 +408,7 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 		}
 		c.checkedHead = storeHead
 		if committed != storeHead {
-			c.raiseAlarm(fmt.Sprintf(conflictingBlockFormat, storeHead))
+			c.raiseAlarm(fmt.Sprintf(conflictingBlockFormat, storeHead) + heldGraphHint)
 		}
 	case !c.isConfirmed || !c.node.IsCaughtUp() || c.unappliedBlock.Sequence <= headSequence:
 		c.unappliedBlock, c.unappliedTick = storeHead, tickCount
@@ -416,7 +416,8 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 		c.unappliedTick = tickCount
 		id := c.unappliedBlock
 		c.checkUnappliedBlock(id, func(committed uint64) error {
-			c.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", id, committed))
+			const format = "the graph holds own block %s, beyond the committed sequence %d"
+			c.raiseAlarm(fmt.Sprintf(format, id, committed) + heldGraphHint)
 			return nil
 		})
 	}
@@ -439,9 +440,6 @@ func (c *confirmer) checkUnappliedBlock(id block.ID, onUncommitted func(headSequ
 // raiseAlarm stops signing until the node restarts.
 func (c *confirmer) raiseAlarm(reason string) {
 	if c.alarm == "" {
-		if c.node.IsGraphHeld() && !c.isExcluded {
-			reason += heldGraphHint
-		}
 		c.alarm = reason
 		c.logger.Error("signing has stopped", "reason", reason)
 		c.onAlarm()

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// heldGraphHint follows an alarm that a node raises before it has shown its graph.
+	// heldGraphHint follows an alarm about an own block in the graph.
 	heldGraphHint = "; if no sibling has this alarm, the graph is from before a restore, so empty its data directory"
 	// minHeldTicks lets a leader that does not wait for this node's graph confirm the chain first.
 	minHeldTicks = 4
@@ -38,7 +38,7 @@ func (c *confirmer) compareHeldGraph() error {
 	case committed == storeHead:
 		c.node.ReleaseGraph()
 	case committed != stored:
-		c.raiseAlarm(fmt.Sprintf(conflictingBlockFormat, stored))
+		c.raiseAlarm(fmt.Sprintf(conflictingBlockFormat, stored) + heldGraphHint)
 	}
 	return nil
 }

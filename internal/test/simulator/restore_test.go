@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -375,46 +376,53 @@ func TestOnlyDiskWithDataSurvivesAWipeAfterAnOverriddenBootstrap(t *testing.T) {
 	s.CheckFinalState()
 }
 
+// resumeLaggingProcess resumes a node that was suspended, with a short log, while its siblings were restored.
+func resumeLaggingProcess(t *testing.T, appendCount int) (*Simulation, *Node, []*Node) {
+	t.Helper()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, lagging := s.Organizations[0], s.Organizations[0].Nodes[2]
+	backup := o.takeMarkedBackup()
+	heal := s.Isolate(o.Nodes...)
+	for _, sibling := range lagging.listSiblings() {
+		s.cluster.Disconnect(lagging.peer, sibling.peer)
+	}
+	o.appendAndWait(3)
+	s.Clock.RunFor(5 * time.Second)
+	lagging.SetPaused(true)
+	restored := lagging.listSiblings()
+	for _, node := range restored {
+		node.PowerOff()
+	}
+	s.Clock.RunFor(5 * time.Second)
+	// Only the other two are restored.
+	o.Nodes = restored
+	o.RestoreAll(backup)
+	o.Nodes = []*Node{restored[0], restored[1], lagging}
+	o.mayDiverge = false // The snapshots are of an idle log, so only the lagging node raises an alarm.
+	heal()
+	for _, node := range restored {
+		node.Start()
+	}
+	s.Clock.RunFor(2 * time.Second)
+	for _, node := range restored {
+		node.Core().Sequencer.OverrideSiblings()
+		node.Core().Replica.OverrideRecovery()
+	}
+	o.appendAndWait(appendCount)
+
+	for _, node := range restored {
+		s.cluster.Connect(lagging.peer, node.peer, false)
+	}
+	lagging.SetPaused(false)
+	return s, lagging, restored
+}
+
 func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 	t.Parallel()
 	// The chain after the restore is shorter than the discarded one, or longer.
 	for index := range 16 {
 		appendCount, restartDelay := []int{1, 5}[index%2], time.Duration(index/2)*300*time.Millisecond
-		s := startScenario(t, Config{OrganizationCount: 2})
-		o, lagging := s.Organizations[0], s.Organizations[0].Nodes[2]
-		backup := o.takeMarkedBackup()
-		heal := s.Isolate(o.Nodes...)
-		for _, sibling := range lagging.listSiblings() {
-			s.cluster.Disconnect(lagging.peer, sibling.peer)
-		}
-		o.appendAndWait(3)
-		s.Clock.RunFor(5 * time.Second)
-		lagging.SetPaused(true)
-		restored := lagging.listSiblings()
-		for _, node := range restored {
-			node.PowerOff()
-		}
-		s.Clock.RunFor(5 * time.Second)
-		// Only the other two are restored.
-		o.Nodes = restored
-		o.RestoreAll(backup)
-		o.Nodes = []*Node{restored[0], restored[1], lagging}
-		o.mayDiverge = false // The snapshots are of an idle log, so only the lagging node raises an alarm.
-		heal()
-		for _, node := range restored {
-			node.Start()
-		}
-		s.Clock.RunFor(2 * time.Second)
-		for _, node := range restored {
-			node.Core().Sequencer.OverrideSiblings()
-			node.Core().Replica.OverrideRecovery()
-		}
-		o.appendAndWait(appendCount)
-
-		for _, node := range restored {
-			s.cluster.Connect(lagging.peer, node.peer, false)
-		}
-		lagging.SetPaused(false)
+		s, lagging, restored := resumeLaggingProcess(t, appendCount)
 		// A sibling that starts has applied nothing, and contradicts nothing.
 		for _, delay := range []time.Duration{restartDelay, 5 * time.Second} {
 			s.Clock.RunFor(delay)
@@ -428,5 +436,29 @@ func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 		lagging.Wipe()
 		lagging.Start()
 		s.WaitForSync()
+	}
+}
+
+func TestAlarmOfAResumedProcessNamesTheRemedy(t *testing.T) {
+	t.Parallel()
+	for _, appendCount := range []int{1, 5} {
+		s, lagging, _ := resumeLaggingProcess(t, appendCount)
+		s.Clock.RunFor(10 * time.Second)
+		if alarm := lagging.Core().Sequencer.Status().Alarm; !strings.Contains(alarm, "empty its data directory") {
+			t.Errorf("the alarm is %q, expected the advice to empty the data directory", alarm)
+		}
+	}
+}
+
+func TestNodeRestartsBesideAResumedProcessThatWithholdsItsGraph(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	s, _, restored := resumeLaggingProcess(t, 5)
+	s.Clock.RunFor(10 * time.Second)
+	restored[0].Kill()
+	restored[0].Start()
+	if !s.Clock.RunUntil(30*time.Second, restored[0].IsReady) {
+		t.Errorf("the restarted node is not ready\n%s", s.describeNodes())
 	}
 }
