@@ -213,12 +213,16 @@ func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 		}
 	}
 
-	// The governors in office have signed a routine amendment whose authority is the void removal.
-	routine := signAs(withRemovals, newAdmission(5), 0, 1, 2)
-	proposal := must(genuine.Propose(newReplacement(2)))
-	proposal.ChangeGovernors.Ratified = []block.Hash{must(roster.DecodeUpdate(routine)).Hash()}
-	if must(withRemovals.PinAll([][]byte{routine})).CheckRatifiedSigners(proposal) == nil {
-		t.Error("a proposal that ratifies the void removal through a routine amendment is accepted")
+	// The governors in office have signed an amendment whose authority is the void removal.
+	for _, change := range []roster.Change{newAdmission(5), newGovernorChange(0, 1, 2)} {
+		routine := signAs(withRemovals, change, 0, 1, 2)
+		for _, ratified := range []block.Hash{must(roster.DecodeUpdate(routine)).Hash(), revocation.Hash()} {
+			proposal := must(genuine.Propose(newReplacement(2)))
+			proposal.ChangeGovernors.Ratified = []block.Hash{ratified}
+			if must(withRemovals.PinAll([][]byte{routine})).CheckRatifiedSigners(proposal) == nil {
+				t.Errorf("after %+v, a proposal that ratifies %s is accepted", change, ratified)
+			}
+		}
 	}
 }
 

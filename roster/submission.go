@@ -125,8 +125,8 @@ func (r *Roster) checkGovernorChange(amendment *Amendment) error {
 }
 
 // CheckRatifiedSigners is for a governor whose roster comes from files. Those carry no votes, so whoever supplies them
-// chooses what is in effect. It refuses a change of governors that ratifies an amendment unless the change builds on it
-// anyway, or the governors have passed it or, unless it changes governors, an amendment that builds on it. Both the change's signers and the
+// chooses what is in effect. It refuses a change of governors that would put an amendment into effect unless the change
+// builds on it anyway, or the governors have passed it or a change that ratifies it. Both the change's signers and the
 // governors of r must have, so it suffices that one of the two sets is really in office.
 func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	if change.ChangeGovernors == nil {
@@ -136,25 +136,34 @@ func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	if err != nil {
 		return err
 	}
-	pending := r.listClosure(r.listDependencies(&Amendment{Authority: change.Authority, Removals: change.Removals}))
-	for _, update := range r.held {
-		if r.isInEffect[update.encoded.Hash] &&
-			signers.checkSigners(update.Amendment, r.isLegacyAuthority(change.Authority)) == nil &&
-			r.governance.checkSigners(update.Amendment, r.isLegacyAuthority(r.authority)) == nil {
-			pending = append(pending, update)
-		}
+	listPosition := func(amendment *Amendment) []*heldUpdate {
+		return r.listClosure(r.listDependencies(&Amendment{Authority: amendment.Authority, Removals: amendment.Removals}))
 	}
 	isConfirmed := map[block.Hash]bool{}
-	for _, update := range r.listClosure(pending) {
+	isUnconfirmed := func(update *heldUpdate) bool {
+		return r.isInEffect[update.encoded.Hash] && !isConfirmed[update.encoded.Hash]
+	}
+	for _, update := range listPosition(change) {
 		isConfirmed[update.encoded.Hash] = true
 	}
-	for _, update := range r.listClosure(r.listDependencies(change)) {
-		// The signers of an amendment have not checked the changes of governors that it builds on.
-		hash := update.encoded.Hash
-		if r.isInEffect[hash] && (!isConfirmed[hash] || update.ChangeGovernors != nil && !slices.Contains(pending, update)) {
-			return fmt.Errorf("the change of governors ratifies amendment %s, which too few of the governors in office have "+
-				"signed; export the amendments from your own nodes, and propose it again from those", hash)
+	for _, update := range r.held {
+		if !r.isInEffect[update.encoded.Hash] ||
+			signers.checkSigners(update.Amendment, r.isLegacyAuthority(change.Authority)) != nil ||
+			r.governance.checkSigners(update.Amendment, r.isLegacyAuthority(r.authority)) != nil {
+			continue
 		}
+		isConfirmed[update.encoded.Hash] = true
+		// Its signers have not checked what it builds on, and their check of what it ratifies relied on that.
+		if update.ChangeGovernors != nil && !slices.ContainsFunc(listPosition(update.Amendment), isUnconfirmed) {
+			for _, hash := range update.ChangeGovernors.Ratified {
+				isConfirmed[hash] = true
+			}
+		}
+	}
+	closure := r.listClosure(r.listDependencies(change))
+	if index := slices.IndexFunc(closure, isUnconfirmed); index >= 0 {
+		return fmt.Errorf("the change of governors ratifies amendment %s, which too few of the governors in office have "+
+			"signed; export the amendments from your own nodes, and propose it again from those", closure[index].encoded.Hash)
 	}
 	return nil
 }

@@ -4,8 +4,9 @@
 - **How it showed.** A governor signed a routine amendment whose authority was a void removal, and then a change that ratified
   only that amendment. The removal took effect, with a void revocation.
 - **Cause.** `sign` took the governors' signatures on an amendment for consent to everything that it builds on.
-- **Fix.** Each change of governors that a ratification would put into effect must be one that the proposal builds on, or that the
-  governors have passed themselves.
-- **Test.** roster `TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne`; the tester's script.
-- **Failed attempts.** None.
+- **Fix.** A passed amendment confirms only itself. A passed change of governors also confirms what it ratifies, if all that it
+  builds on is confirmed. Everything that a proposal would put into effect must be confirmed.
+- **Test.** roster `TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne`; the tester's three scripts.
+- **Failed attempts.** The first fix covered only changes of governors behind the ratified amendments. The tester passed it with a
+  listed revocation, and with a direct ratification.
 - **Cost.** None for a current proposal.
