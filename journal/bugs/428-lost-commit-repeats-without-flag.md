@@ -7,5 +7,6 @@
 - **Fix.** The cursor also keeps the own chain's end at the loss, and flags every verdict of that member on a decision from before
   it.
 - **Test.** decisions `TestVerdictThatIsGivenAgainAfterItsLossIsFlagged`; the tester's script.
-- **Failed attempts.** None.
+- **Failed attempts.** The first fix went only by the own record, and missed a decision that was imported after the restore. The
+  proposal's sequence now counts too (`TestCommitOfAProposalFromBeforeALossIsFlaggedUnderALaterRecord`).
 - **Cost.** The first commits of that member's decisions that were open at the loss are flagged too, and need a review.

@@ -43,8 +43,12 @@ func (c *cursor) mayHavePassed(id block.ID) bool {
 // can give a lost verdict again, in a block of any sequence.
 func (c *cursor) mayRepeatLostChange(change *Change) bool {
 	mayRepeat := func(a Answer) bool {
-		return c.mayHavePassed(a.Block) || change.Decision.Record.Sequence <= c.lastRecordAtLoss &&
-			slices.ContainsFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == a.Block.Creator })
+		if !slices.ContainsFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == a.Block.Creator }) {
+			return false
+		}
+		// An import after a restore gives an earlier proposal a later record.
+		return c.mayHavePassed(a.Block) || c.mayHavePassed(change.Decision.ID) ||
+			change.Decision.Record.Sequence <= c.lastRecordAtLoss
 	}
 	if change.Answer != nil {
 		return mayRepeat(*change.Answer)

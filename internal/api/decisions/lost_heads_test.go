@@ -135,3 +135,16 @@ func TestVerdictThatIsGivenAgainAfterItsLossIsFlagged(t *testing.T) {
 		t.Errorf("the changes are %+v, expected two commits", changes)
 	}
 }
+
+func TestCommitOfAProposalFromBeforeALossIsFlaggedUnderALaterRecord(t *testing.T) {
+	proposer := block.MemberID{1}
+	c := cursor{lostHeads: []block.ID{{Creator: proposer, Sequence: 5}}, lastRecordAtLoss: 3}
+	for sequence, expected := range map[uint64]bool{4: true, 6: false} {
+		proposal := &decision.Proposal{ID: block.ID{Creator: proposer, Sequence: sequence}}
+		change := Change{Decision: Decision{Proposal: proposal, Record: block.ID{Sequence: 9}}, Answer: &Answer{}}
+		change.Answer.Block = block.ID{Creator: proposer, Sequence: 8}
+		if c.mayRepeatLostChange(&change) != expected {
+			t.Errorf("the commit of proposal %d has MayRepeat %t, expected %t", sequence, !expected, expected)
+		}
+	}
+}
