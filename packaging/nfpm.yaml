@@ -22,9 +22,8 @@ contents:
   - { src: dist/staging/fish, dst: /usr/share/fish/vendor_completions.d/lace.fish }
   - { src: api/lacev1/*.proto, dst: /usr/share/lace/proto/lacev1/ }
   - { src: verifier/*.py, dst: /usr/share/lace/verifier/ }
-  - { src: CHANGELOG.md, dst: /usr/share/doc/lace/CHANGELOG.md }
   - { src: dist/staging/notices, dst: /usr/share/doc/lace/THIRD_PARTY_NOTICES }
-  - { src: docs, dst: /usr/share/doc/lace, type: tree }
+  - { src: dist/staging/manual, dst: /usr/share/doc/lace, type: tree }
 scripts:
   postinstall: packaging/postinst
   preremove: packaging/prerm
