@@ -99,7 +99,8 @@ def encode_amendment(data: bytes) -> bytes | None:
 
 def load_amendments(paths: list[Path]) -> list[bytes]:
     """Return the amendments in files and in directories of .json files, each after those that it names."""
-    encodings, dependencies = {}, {}
+    encodings: dict[bytes, list[bytes]] = {}  # The copies of one amendment can have different signers.
+    dependencies = {}
     for path in paths:
         is_directory = path.is_dir()
         for file in sorted(path.iterdir()) if is_directory else [path]:
@@ -108,12 +109,13 @@ def load_amendments(paths: list[Path]) -> list[bytes]:
             try:
                 if encoding := encode_amendment(file.read_bytes()):
                     update = decode_whole(encoding, read_update)
-                    encodings[update.hash], dependencies[update.hash] = encoding, update.list_dependencies()
+                    encodings.setdefault(update.hash, []).append(encoding)
+                    dependencies[update.hash] = update.list_dependencies()
             except InvalidError as error:
                 raise InvalidError(f"{file}: {error}") from error
     ordered = []
     while encodings:  # Hashes form no cycle, so each pass takes at least one.
         for update_hash in list(encodings):
             if encodings.keys().isdisjoint(dependencies[update_hash]):
-                ordered.append(encodings.pop(update_hash))
+                ordered.extend(encodings.pop(update_hash))
     return ordered

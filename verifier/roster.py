@@ -321,10 +321,11 @@ class Roster:
         return change.governance
 
     def apply_update(self, encoding: bytes) -> None:
-        """Take the next update, unless it is a known amendment. Call finish_updates after the last."""
+        """Take the next update, or the new signatures of a known amendment. Call finish_updates after the last."""
         check_bounds("size of the update", len(encoding), 0, MAX_UPDATE_BYTES)
         update = decode_whole(encoding, read_update)
-        if update.hash in self.amendments:
+        known_signatures = dict(self.amendments[update.hash].signatures) if update.hash in self.amendments else {}
+        if known_signatures and all(key in known_signatures for key, _ in update.signatures):
             return
         require(update.network_id == self.network_id, "update belongs to another network")
         if isinstance(move := update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
@@ -335,6 +336,7 @@ class Roster:
         signers = self.find_signers(update)
         self.check_signers(update, signers)
         self.check_ratified(update)
+        update = update._replace(signatures=sorted((known_signatures | dict(update.signatures)).items()))
         self.amendments[update.hash], self.signers_by_amendment[update.hash] = update, signers
         if update.get_governor_change() or update.crosses_epochs():
             self.apply_governor_changes(is_last=False)
