@@ -478,3 +478,17 @@ func TestRevocationOfAnEarlierEpochDropsNoGovernorByName(t *testing.T) {
 		t.Errorf("the governors are %v, expected all five", names)
 	}
 }
+
+// A replaced key adds no weight, so neither the admission nor the replacement that ratifies it confirms the admission.
+func TestFurtherSignatureMakesAProposalSignableAfterAKeyReplacement(t *testing.T) {
+	members := applyAll(consortium.Roster, signAs(consortium.Roster, newAdmission(5), 0, 1, 2))
+	proposal := must(members.Propose(newRevocation(4)))
+	members = settle(members, signAs(members, newReplacement(2), 0, 1, 2))
+	if err := members.CheckRatifiedSigners(proposal); err == nil || !strings.Contains(err.Error(), "add signatures") {
+		t.Errorf("error is %v, expected the advice to add signatures", err)
+	}
+	members = applyAll(members, signAs(consortium.Roster, newAdmission(5), 0, 1, 2, 3))
+	if err := members.CheckRatifiedSigners(proposal); err != nil {
+		t.Errorf("error is %v after a further signature, expected none", err)
+	}
+}

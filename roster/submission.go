@@ -163,7 +163,8 @@ func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
 	closure := r.listClosure(r.listDependencies(change))
 	if index := slices.IndexFunc(closure, isUnconfirmed); index >= 0 {
 		return fmt.Errorf("the change of governors ratifies amendment %s, which too few of the governors in office have "+
-			"signed; export the amendments from your own nodes, and propose it again from those", closure[index].encoded.Hash)
+			"signed; if your own nodes have it in effect, add signatures to its file and submit it again, and otherwise "+
+			"propose this again from their export", closure[index].encoded.Hash)
 	}
 	return nil
 }
