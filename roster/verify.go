@@ -25,6 +25,13 @@ func (r *Roster) VerifyCredential(credential *block.Credential) error {
 	return nil
 }
 
+// HasVoidRootKey reports whether only amendments without effect make the root key of credential valid.
+// A reader who has just Amendments cannot verify a block under that credential.
+func (r *Roster) HasVoidRootKey(credential *block.Credential) bool {
+	member, isKnown := r.Member(credential.Member)
+	return isKnown && (member.HasVoidAdmission || slices.Contains(member.voidRootKeys, credential.RootKey))
+}
+
 // VerifyCredentials is VerifyCredential for each of credentials. It verifies one signature if a root key is unknown,
 // and a repeated credential once.
 func (r *Roster) VerifyCredentials(credentials []block.Credential) error {

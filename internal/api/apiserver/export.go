@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/roster"
 )
 
 const (
@@ -35,6 +36,8 @@ type exporter struct {
 	parts  []block.Part
 	output chunkWriter
 	file   *bundle.Writer
+	// members is the roster whose amendments the bundle holds. It is read after the blocks of the claim.
+	members *roster.Roster
 	// subjects has the ranges of the proposals that the verdicts of an interval answer, and of lost blocks around it.
 	subjects           *rangeSet
 	allowsUnreplicated bool
@@ -109,7 +112,11 @@ func (e *exporter) writeEquivocation(name string) error {
 	e.detail = "proof against " + offender.String()
 	for _, proof := range e.Replica.Evidence() {
 		if proof.Offender() == offender {
-			encoding, err := bundle.NewEquivocation(e.Replica.Roster(), proof).Encode()
+			e.members = e.Replica.Roster()
+			if err := cmp.Or(e.checkRootKey(&proof.First), e.checkRootKey(&proof.Second)); err != nil {
+				return err
+			}
+			encoding, err := bundle.NewEquivocation(e.members, proof).Encode()
 			if err == nil {
 				_, err = e.output.Write(encoding)
 			}
@@ -139,7 +146,8 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 	if err != nil {
 		return err
 	}
-	if e.file, err = bundle.NewWriter(&e.output, bundle.NewInterval(e.Replica.Roster(), first, end.ID)); err != nil {
+	e.members = e.Replica.Roster()
+	if e.file, err = bundle.NewWriter(&e.output, bundle.NewInterval(e.members, first, end.ID)); err != nil {
 		return err
 	}
 	erasureSequences, err := e.writeRecords(ctx, first, last)
@@ -378,6 +386,9 @@ func (e *exporter) writeAttestation(ctx context.Context, signed *block.HashedRan
 		return err
 	}
 	attestation, err := feed.Attest(e.view, signed)
+	if err == nil {
+		err = e.checkRootKey(&attestation)
+	}
 	if err != nil {
 		return err
 	}

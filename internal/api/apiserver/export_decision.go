@@ -114,7 +114,8 @@ func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequ
 			return err
 		}
 	}
-	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.Replica.Roster(), id)); err != nil {
+	e.members = e.Replica.Roster()
+	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.members, id)); err != nil {
 		return err
 	}
 	for _, written := range []*block.Disclosure{disclosure, commitDisclosure} {
@@ -180,7 +181,7 @@ func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges
 		for {
 			blocks, hasMore, err := reader.Read(ctx, lacev1.DefaultPageSize)
 			for i := 0; i < len(blocks) && err == nil; i++ {
-				if len(blocks[i].Header.Tags) > 0 {
+				if len(blocks[i].Header.Tags) > 0 && !e.hasVoidAdmission(blocks[i].ID.Creator) {
 					_, err = ranges.add(blocks[i])
 				}
 			}
@@ -230,7 +231,7 @@ func (e *exporter) addVerdicts(
 		func(answer *decisions.Answer) bool { return !answer.Counts() },
 	} {
 		for _, answer := range current.Answers {
-			if answer.MarkIfNamed(named); isSelected(&answer) {
+			if answer.MarkIfNamed(named); isSelected(&answer) && !e.hasVoidAdmission(answer.Block.Creator) {
 				if isInBundle[answer.Block], err = ranges.addBlock(answer.Block); err != nil {
 					return nil, err
 				}
@@ -342,6 +343,11 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 			continue
 		} else if err != nil {
 			return err
+		}
+		if isVoid, err := e.isUnderVoidRootKey(stored.Range); err != nil {
+			return err
+		} else if isVoid {
+			continue
 		}
 		isAdded, err := e.subjects.add(stored)
 		if isAdded && err == nil && envelope.Copy == nil && e.period != nil {
