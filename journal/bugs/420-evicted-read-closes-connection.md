@@ -7,4 +7,4 @@
 - **Fix.** A read loses only its stream again, unless the node stops.
 - **Test.** apiport `TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop`.
 - **Failed attempts.** None.
-- **Cost.** That part of bug 409 is open again.
+- **Cost.** That part of bug 409 was open again, until the port [replaced the reset's code](407-stalled-append-ends-with-internal.md).

@@ -50,8 +50,8 @@ type Call struct {
 	interruptOnce sync.Once
 	interrupted   chan struct{}
 	// closeConnection, unless it is nil, replaces every write deadline of a call that mayWrite, and that of any call when
-	// the node stops. A deadline resets an HTTP/2 stream, which clients report as "internal": a final error, which also
-	// states that nothing is stored. A read does not otherwise end the connection that it shares with appends.
+	// the node stops. A deadline resets an HTTP/2 stream with a code which states that nothing is stored, and lets a
+	// client repeat the request by itself. A read does not otherwise end the connection that it shares with appends.
 	closeConnection func()
 	mayWrite        bool
 	isFlushed       atomic.Bool

@@ -20,6 +20,8 @@ type connection struct {
 	// authorizedCount is the number of calls in progress whose token the node has accepted.
 	authorizedCount atomic.Int64
 	hasAuthorized   atomic.Bool
+	// hasPanicked is set once the handler of such a call has panicked.
+	hasPanicked atomic.Bool
 	// usedAt is the port's age when it accepted the connection, or when an authorized call on it last ended.
 	usedAt atomic.Int64
 	// unservedStreams has an element for each stream that has passed the streamGate and not reached the handler.
@@ -43,16 +45,27 @@ func getConnection(ctx context.Context) *connection {
 // ServeAuthorized passes a call whose token the node has accepted to handler. Only such calls keep a full port from
 // closing their connection.
 func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.HandlerFunc) {
+	hasReturned := false
 	if current := getConnection(request.Context()); current != nil {
 		current.authorizedCount.Add(1)
 		current.hasAuthorized.Store(true)
 		current.recordServedStream()
 		defer func() {
+			if !hasReturned {
+				current.hasPanicked.Store(true)
+			}
 			current.usedAt.Store(int64(time.Since(current.port.startedAt)))
 			current.authorizedCount.Add(-1)
 		}()
 	}
 	handler(w, request)
+	hasReturned = true
+}
+
+// mayRepeatResetCalls reports whether the streams that the server resets with INTERNAL_ERROR have stored nothing. It
+// does so at a write deadline, which admission sets for no call that may write, and after a panic.
+func (c *connection) mayRepeatResetCalls() bool {
+	return c.hasAuthorized.Load() && !c.hasPanicked.Load()
 }
 
 // openConnection records an accepted socket.

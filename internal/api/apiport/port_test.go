@@ -158,7 +158,7 @@ func TestUnreadUploadsTakeLittleMemoryPerConnection(t *testing.T) {
 	}
 }
 
-// gRPC reports a reset stream as "internal", which would state that the call has stored nothing.
+// Either code of a reset stream would state that the call has stored nothing.
 func TestInterruptedAppendWhoseResponseIsBlockedLosesItsConnection(t *testing.T) {
 	t.Parallel()
 	controller := admission.NewController(0)
@@ -177,7 +177,7 @@ func TestInterruptedAppendWhoseResponseIsBlockedLosesItsConnection(t *testing.T)
 	}
 	defer response.Body.Close()
 	controller.Close()
-	if _, err := io.Copy(io.Discard, response.Body); err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") {
+	if _, err := io.Copy(io.Discard, response.Body); err == nil || strings.Contains(err.Error(), "stream error") {
 		t.Errorf("the response ends with %v, expected a broken connection", err)
 	}
 }
@@ -227,8 +227,9 @@ func TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop(t *testing.T) {
 			}
 			<-ended
 			_, err = io.Copy(io.Discard, response.Body)
-			if err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") != test.isExpectedToBeReset {
-				t.Errorf("the response ends with %v, expected a failure, and a reset %t", err, test.isExpectedToBeReset)
+			if err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") ||
+				strings.Contains(err.Error(), "REFUSED_STREAM") != test.isExpectedToBeReset {
+				t.Errorf("the response ends with %v, expected a failure, and REFUSED_STREAM %t", err, test.isExpectedToBeReset)
 			}
 		})
 	}

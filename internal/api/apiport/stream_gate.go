@@ -1,7 +1,6 @@
 package apiport
 
 import (
-	"encoding/binary"
 	"fmt"
 	"net"
 	"time"
@@ -29,6 +28,8 @@ type streamGate struct {
 	headerLength int
 	// remainingBytes precede the next frame's header.
 	remainingBytes int
+
+	resets resetTranslator
 }
 
 func (g *streamGate) Read(buffer []byte) (count int, err error) {
@@ -44,7 +45,7 @@ func (g *streamGate) Read(buffer []byte) (count int, err error) {
 	if g.headerLength += copy(g.header[g.headerLength:], buffer[:count]); g.headerLength < frameHeaderBytes {
 		return count, err
 	}
-	g.headerLength, g.remainingBytes = 0, int(binary.BigEndian.Uint32(g.header[:])>>8)
+	g.headerLength, g.remainingBytes = 0, getPayloadBytes(&g.header)
 	// Trailers count too. Only the server knows which stream IDs are new, since it skips those of malformed frames.
 	if g.header[3] != headersFrameType {
 		return count, err
@@ -55,6 +56,10 @@ func (g *streamGate) Read(buffer []byte) (count int, err error) {
 	case <-time.After(anonymousTimeout):
 		return 0, fmt.Errorf("%d streams have had invalid headers: %w", maxUnservedStreams, net.ErrClosed)
 	}
+}
+
+func (g *streamGate) Write(data []byte) (int, error) {
+	return g.Conn.Write(g.resets.translateFrames(data, g.connection.mayRepeatResetCalls()))
 }
 
 // recordServedStream follows the start of each request's handler.
