@@ -82,7 +82,7 @@ func (s *Service) listErasures(visited *row, c *cursor) (changes []Change) {
 	sequence := visited.record.Sequence
 	for _, id := range visited.erased {
 		wasLost := c.from.loss.contains(id.Sequence)
-		if !c.to.loss.contains(id.Sequence) && (wasLost || sequence > c.from.heads[s.self].Sequence) {
+		if !c.to.loss.contains(id.Sequence) && (wasLost || sequence > c.from.getLastRecord(s.self)) {
 			mayRepeat := wasLost || sequence <= c.unprovenErasure
 			changes = append(changes, Change{Kind: Erased, Decision: Decision{Record: id}, MayRepeat: mayRepeat})
 		}

@@ -31,7 +31,7 @@ func (t tables) putErasures(e erasures) {
 func (c *cursor) recordErasures(stored erasures, revision uint64, self block.MemberID) {
 	c.lastErasedRecord = max(c.lastErasedRecord, stored.lastRecord)
 	c.unprovenErasure = max(c.unprovenErasure, stored.lastOpenBlock)
-	if stored.lastRevision > revision || stored.lastRecord > c.from.heads[self].Sequence || c.hasReturnedRecords() {
+	if stored.lastRevision > revision || stored.lastRecord > c.from.getLastRecord(self) || c.hasReturnedRecords() {
 		c.unprovenErasure = max(c.unprovenErasure, stored.lastBlock)
 	}
 }

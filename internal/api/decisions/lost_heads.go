@@ -13,7 +13,7 @@ import (
 // passLostHeads removes the members of heads from the cursor's positions.
 func (c *cursor) passLostHeads(heads []block.ID, self block.MemberID) {
 	if len(heads) > 0 {
-		c.lastRecordAtLoss = max(c.lastRecordAtLoss, c.getEnd().heads[self].Sequence)
+		c.lastRecordAtLoss = max(c.lastRecordAtLoss, c.getEnd().getLastRecord(self))
 	}
 	progresses := []*progress{&c.progress}
 	if c.beforeRestore != nil {

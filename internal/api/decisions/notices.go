@@ -104,7 +104,7 @@ func (w *Stream) listNotices(stored tables) (listed []notice) {
 		w.cursor.notices = noticeSet{}
 	}
 	reader := binenc.NewReader(stored.erasures.get(lastAdoptedErasureKey)) // reads 0 if there is no value
-	hasPassedErasures := w.cursor.from.heads[w.service.self].Sequence >= reader.ReadUint64("adopted erasure")
+	hasPassedErasures := w.cursor.from.getLastRecord(w.service.self) >= reader.ReadUint64("adopted erasure")
 	for number, value := range scanSequences(stored.notices, nil, w.cursor.notices.count+1, false) {
 		next := decodeNotice(number, value)
 		if next.kind != Lost || !hasPassedErasures {

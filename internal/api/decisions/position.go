@@ -61,6 +61,9 @@ type Position struct {
 	standing standing
 	// loss has the records whose decisions a stream at this position has not followed.
 	loss loss
+	// unpublished is the last own block with a tag, if a barred member's graph lacked it. Its creator is anyMember. A
+	// stream follows the records up to it, but the position does not include their verdicts.
+	unpublished block.ID
 }
 
 func newEmptyPosition() *Position {
@@ -68,16 +71,21 @@ func newEmptyPosition() *Position {
 }
 
 func (p *Position) clone() *Position {
-	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss}
+	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss, p.unpublished}
 }
 
 func (p *Position) withLoss(lost loss) *Position {
-	return &Position{p.heads, p.forks, p.standing, lost}
+	return &Position{p.heads, p.forks, p.standing, lost, p.unpublished}
+}
+
+// getLastRecord returns the sequence of the last block of self whose record a stream at the position has passed.
+func (p *Position) getLastRecord(self block.MemberID) uint64 {
+	return max(p.heads[self].Sequence, p.unpublished.Sequence)
 }
 
 // follows reports whether a stream at the position has delivered the decision that the block of self at sequence keeps.
 func (p *Position) follows(self block.MemberID, sequence uint64) bool {
-	return sequence <= p.heads[self].Sequence && !p.loss.contains(sequence)
+	return sequence <= p.getLastRecord(self) && !p.loss.contains(sequence)
 }
 
 // isAncestor reports whether view holds both blocks, and ancestor is descendant or precedes it.
@@ -171,6 +179,9 @@ func (p *Position) addFork(view blockstore.View, id block.ID) error {
 // are those of p: a watch starts only once its node has the documents of a sibling, and so all that were shown.
 func (p *Position) merge(view blockstore.View, other *Position) (*Position, error) {
 	merged := p.clone()
+	if other.unpublished.Sequence > merged.unpublished.Sequence {
+		merged.unpublished = other.unpublished
+	}
 	for member, lastGood := range other.standing {
 		if isConviction := (lastGood.Hash == block.Hash{}); isConviction && !merged.standing.isBarred(member) {
 			merged.standing[member] = lastGood
@@ -196,7 +207,11 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 func (p *Position) appendEncoding(dst []byte) []byte {
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.heads), block.ID.Compare))
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.standing), block.ID.Compare))
-	return p.loss.appendEncoding(appendIDs(dst, p.forks))
+	forks := p.forks
+	if p.unpublished.Sequence > 0 {
+		forks = append(slices.Clip(forks), p.unpublished)
+	}
+	return p.loss.appendEncoding(appendIDs(dst, forks))
 }
 
 func readPosition(reader *binenc.Reader) *Position {
@@ -214,7 +229,13 @@ func readBlocks(reader *binenc.Reader) *Position {
 	for _, lastGood := range readIDs(reader) {
 		position.standing[lastGood.Creator] = lastGood
 	}
-	position.forks = readIDs(reader)
+	for _, fork := range readIDs(reader) {
+		if fork.Creator == anyMember {
+			position.unpublished = fork
+		} else {
+			position.forks = append(position.forks, fork)
+		}
+	}
 	return position
 }
 

@@ -27,7 +27,7 @@ func (c *cursor) passRestore(current loss, self block.MemberID) {
 	if firstLost == 0 {
 		return
 	}
-	if firstLost <= end.heads[self].Sequence {
+	if firstLost <= end.getLastRecord(self) {
 		c.beforeRestore = &restoredProgress{c.progress, c.lastErasedRecord >= firstLost}
 	}
 	if end = end.withLoss(end.loss.unite(current)); c.to != nil {
@@ -41,7 +41,7 @@ func (c *cursor) passRestore(current loss, self block.MemberID) {
 // held, and which a restore has therefore undone.
 func (s *Service) passUndoneErasures(ctx context.Context, c *cursor) error {
 	sequence := c.unprovenErasure
-	if sequence <= c.getEnd().heads[s.self].Sequence {
+	if sequence <= c.getEnd().getLastRecord(s.self) {
 		return nil
 	}
 	filter := sequencer.RecordFilter{FirstSequence: sequence, LastSequence: sequence, IsTagged: true}
@@ -79,6 +79,9 @@ func (c *cursor) convertEarlierFormat(head checkpoint) {
 // earlier import leaves no such trace.
 func (s *Service) listKeepingSequences(added *row) ([]uint64, error) {
 	id, sequences := added.proposal.ID, []uint64{added.record.Sequence}
+	if id == added.record { // The graph may lack it.
+		return sequences, nil
+	}
 	if id.Creator == s.self {
 		stored, err := (&feed.Loader{View: s.view}).Load(id)
 		if err == nil && len(stored.Header.Tags) > 0 {
@@ -108,5 +111,5 @@ func (s *Service) findDelivered(added *row, earlier *restoredProgress) (delivere
 	}) {
 		return end, false, err
 	}
-	return nil, id.Sequence <= end.heads[id.Creator].Sequence || slices.Min(keeping) <= end.heads[s.self].Sequence, err
+	return nil, id.Sequence <= end.heads[id.Creator].Sequence || slices.Min(keeping) <= end.getLastRecord(s.self), err
 }

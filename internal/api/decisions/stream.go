@@ -41,6 +41,12 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	if w.cursor, err = decodeCursor(text, s.self); err != nil {
 		return nil, err
 	}
+	unpublished := w.cursor.getEnd().unpublished
+	if unpublished.Creator = s.self; unpublished.Sequence > 0 {
+		if err := s.checkOwnHead(ctx, unpublished); err != nil {
+			return nil, err
+		}
+	}
 	lostHeads, err := s.waitForBlocks(ctx, w.cursor.getEnd())
 	if err != nil {
 		return nil, err
@@ -52,7 +58,7 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	}
 	w.generation = head.generation
 	if isFromNow && text == "" {
-		w.cursor.from = head.position
+		w.cursor.from = head.getStreamPosition(s.self)
 	}
 	w.cursor.convertEarlierFormat(head.checkpoint)
 	w.cursor.passRestore(head.position.loss, s.self)
@@ -90,6 +96,16 @@ func (s *Service) listMissing(position *Position) (missing []block.ID, err error
 	return missing, nil
 }
 
+// checkOwnHead refuses a cursor whose own block head is not in the own chain.
+func (s *Service) checkOwnHead(ctx context.Context, head block.ID) error {
+	if isHeld, err := s.chain.contains(ctx, head); isHeld || err != nil {
+		return err
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"cursor names own block %d, which a restore has lost or which is another member's; start without a cursor",
+		head.Sequence)
+}
+
 // waitForBlocks waits up to headWait for the heads of position. After that it returns those of other members that may
 // never arrive: their creator is barred, the node holds another block of that sequence, or no neighbor holds them.
 func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost []block.ID, _ error) {
@@ -101,12 +117,8 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 			return nil, err
 		}
 		if own := position.heads[s.self]; slices.Contains(missing, own) {
-			if isHeld, err := s.chain.contains(ctx, own); err != nil {
+			if err := s.checkOwnHead(ctx, own); err != nil {
 				return nil, err
-			} else if !isHeld {
-				return nil, connect.Errorf(connect.CodeFailedPrecondition,
-					"cursor names own block %d, which a restore has lost or which is another member's; start without a cursor",
-					own.Sequence)
 			}
 		}
 		select {
@@ -153,8 +165,8 @@ func (w *Stream) Wait(ctx context.Context) error {
 // selectChanged selects the rows that can have a change between the cursor's positions.
 func (w *Stream) selectChanged(stored tables) {
 	self := w.service.self
-	w.remaining = selection{first: 1, last: w.cursor.to.heads[self].Sequence}
-	if known := w.cursor.from.heads[self].Sequence; known > 0 && !w.cursor.hasReturnedRecords() {
+	w.remaining = selection{first: 1, last: w.cursor.to.getLastRecord(self)}
+	if known := w.cursor.from.getLastRecord(self); known > 0 && !w.cursor.hasReturnedRecords() {
 		sanctioned := w.service.listSanctioned(stored, w.cursor.from, w.cursor.to)
 		if changed, isComplete := stored.listChanged(w.revision, sanctioned, maxListedChanges); isComplete {
 			knownCount, _ := slices.BinarySearch(changed, known+1)
@@ -172,7 +184,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		head := s.tracker.result.Load()
 		w.targetRevision, w.advanced = head.revision, head.advanced
 		w.cursor.passRestore(head.position.loss, s.self)
-		if w.cursor.to, err = head.position.merge(s.view, w.cursor.from); err != nil {
+		if w.cursor.to, err = head.getStreamPosition(s.self).merge(s.view, w.cursor.from); err != nil {
 			return false, err
 		}
 	}

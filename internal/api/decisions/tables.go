@@ -242,6 +242,17 @@ type checkpoint struct {
 	forkDigest block.Hash
 }
 
+// getStreamPosition returns the position up to which a stream follows the rows. A barred member publishes nothing
+// more, so its streams do not wait for the blocks of its last records.
+func (c *checkpoint) getStreamPosition(self block.MemberID) *Position {
+	if !c.position.standing.isBarred(self) || c.recorded.Sequence <= c.position.heads[self].Sequence {
+		return c.position
+	}
+	extended := c.position.clone()
+	extended.unpublished = block.ID{Creator: anyMember, Sequence: c.recorded.Sequence, Hash: c.recorded.Hash}
+	return extended
+}
+
 func (t tables) putCheckpoint(c checkpoint) {
 	data := encodeIntegers(c.forkDigest[:], c.lostCount, c.keptSequence, c.initialSequence, c.revision)
 	data = c.position.appendEncoding(c.recorded.AppendEncoding(data))

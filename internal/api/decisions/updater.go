@@ -102,7 +102,9 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 	}
 	matches, lastOwnTagged := u.matcher.takeMatches()
 	readSequence := max(u.current.recorded.Sequence, u.current.position.heads[u.self].Sequence)
-	if isRequested || !u.isLoaded || lastOwnTagged > readSequence {
+	// No block announces the records that a barred member has not published.
+	mayHaveRecords := lastOwnTagged > readSequence || isUrgent && next.position.standing.isBarred(u.self)
+	if isRequested || !u.isLoaded || mayHaveRecords {
 		hasBacklog, err = next.readRecords(ctx, readSequence+1)
 		if err == nil && !hasBacklog && time.Since(u.floorAt) >= floorInterval {
 			u.floorAt = time.Now()
