@@ -8,5 +8,5 @@
   it.
 - **Test.** decisions `TestVerdictThatIsGivenAgainAfterItsLossIsFlagged`; the tester's script.
 - **Failed attempts.** The first fix went only by the own record, and missed a decision that was imported after the restore. The
-  proposal's sequence now counts too (`TestCommitOfAProposalFromBeforeALossIsFlaggedUnderALaterRecord`).
+  second added the proposal's sequence, and left bugs [430 and 431](430-changes-repeat-after-a-lost-head.md).
 - **Cost.** The first commits of that member's decisions that were open at the loss are flagged too, and need a review.

@@ -71,8 +71,9 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 		current.Record = visited.record
 		changes = []Change{{Kind: Reevaluated, Decision: *current, PreviousState: current.State}}
 	}
+	mayRepeat = mayRepeat || s.mayRepeatLostChanges(visited, c)
 	for i := range changes {
-		changes[i].MayRepeat = mayRepeat || c.mayRepeatLostChange(&changes[i])
+		changes[i].MayRepeat = mayRepeat
 	}
 	return changes, nil
 }

@@ -48,7 +48,7 @@ type cursor struct {
 	notices noticeSet
 	// noticeHistory is 1 more than the own chain's history in which it has passed them, or 0 if that is unknown.
 	noticeHistory uint64
-	// lostHeads has, for each member, the highest head that the cursor has named and a node has not received.
+	// lostHeads has, for each member, the highest head that the cursor has named when a node has not received one.
 	lostHeads []block.ID
 	// lastRecordAtLoss is the last own block that the stream had reached when it lost one of those heads.
 	lastRecordAtLoss uint64

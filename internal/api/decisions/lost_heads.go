@@ -8,7 +8,7 @@ import (
 
 // A cursor can name a head of another member that a restore has lost together with its only holders. The node cannot
 // tell which of its own blocks of that member are ancestors of such a head, so the cursor proves no change of the
-// member's decisions to be delivered. The stream sends them again, with MayRepeat.
+// member's decisions to be delivered. The stream sends them again, and all their later changes, with MayRepeat.
 
 // passLostHeads removes the members of heads from the cursor's positions.
 func (c *cursor) passLostHeads(heads []block.ID, self block.MemberID) {
@@ -20,40 +20,43 @@ func (c *cursor) passLostHeads(heads []block.ID, self block.MemberID) {
 		progresses = append(progresses, &c.beforeRestore.progress)
 	}
 	for _, head := range heads {
+		// The member's other branches are removed too.
+		branches := append(c.getEnd().listBranches(head.Creator), head, c.getLostHead(head.Creator))
+		c.lostHeads = slices.DeleteFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == head.Creator })
+		c.lostHeads = append(c.lostHeads, slices.MaxFunc(branches, block.ID.Compare))
 		for _, p := range progresses {
 			if p.from = p.from.withoutMember(head.Creator); p.to != nil {
 				p.to = p.to.withoutMember(head.Creator)
 			}
 		}
-		if !c.mayHavePassed(head) {
-			c.lostHeads = slices.DeleteFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == head.Creator })
-			c.lostHeads = append(c.lostHeads, head)
-		}
 	}
 }
 
-// mayHavePassed reports whether id can be an ancestor of a lost head, which a peer can still return.
-func (c *cursor) mayHavePassed(id block.ID) bool {
-	return slices.ContainsFunc(c.lostHeads, func(lost block.ID) bool {
-		return lost.Creator == id.Creator && lost.Sequence >= id.Sequence
-	})
+// getLostHead returns the element of lostHeads for member, or the zero ID.
+func (c *cursor) getLostHead(member block.MemberID) block.ID {
+	for _, lost := range c.lostHeads {
+		if lost.Creator == member {
+			return lost
+		}
+	}
+	return block.ID{}
 }
 
-// mayRepeatLostChange reports whether the stream may have delivered a change before it lost a head. A member
-// can give a lost verdict again, in a block of any sequence.
-func (c *cursor) mayRepeatLostChange(change *Change) bool {
-	mayRepeat := func(a Answer) bool {
-		if !slices.ContainsFunc(c.lostHeads, func(lost block.ID) bool { return lost.Creator == a.Block.Creator }) {
-			return false
-		}
-		// An import after a restore gives an earlier proposal a later record.
-		return c.mayHavePassed(a.Block) || c.mayHavePassed(change.Decision.ID) ||
-			change.Decision.Record.Sequence <= c.lastRecordAtLoss
-	}
-	if change.Answer != nil {
-		return mayRepeat(*change.Answer)
-	}
-	return change.Kind == Reevaluated && slices.ContainsFunc(change.Decision.Answers, mayRepeat)
+// mayPrecedeLoss reports whether the stream may have followed the decision of visited before it lost a head, under
+// that record or under an earlier one, which is erased or which a restore has lost.
+func (c *cursor) mayPrecedeLoss(visited *row) bool {
+	id := visited.proposal.ID
+	return visited.record.Sequence <= c.lastRecordAtLoss || visited.isKeptAgain ||
+		id.Sequence <= c.getLostHead(id.Creator).Sequence ||
+		c.beforeRestore != nil && id.Sequence <= c.beforeRestore.getEnd().heads[id.Creator].Sequence
+}
+
+// mayRepeatLostChanges reports whether any change of the decision of visited can repeat one from before a lost head. A
+// lost verdict can return or be given again, and another member's verdict can lead to the same state.
+func (s *Service) mayRepeatLostChanges(visited *row, c *cursor) bool {
+	hasLostHead := func(member block.MemberID) bool { return c.getLostHead(member).Sequence > 0 }
+	return len(c.lostHeads) > 0 && c.mayPrecedeLoss(visited) &&
+		slices.ContainsFunc(s.listMembers(visited.proposal), hasLostHead)
 }
 
 // withoutMember returns the position of a stream that has not followed the decisions of member.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // expectRepeated checks that changes are all those of one decision, with MayRepeat, and end in expected.
@@ -136,15 +137,74 @@ func TestVerdictThatIsGivenAgainAfterItsLossIsFlagged(t *testing.T) {
 	}
 }
 
-func TestCommitOfAProposalFromBeforeALossIsFlaggedUnderALaterRecord(t *testing.T) {
-	proposer := block.MemberID{1}
-	c := cursor{lostHeads: []block.ID{{Creator: proposer, Sequence: 5}}, lastRecordAtLoss: 3}
-	for sequence, expected := range map[uint64]bool{4: true, 6: false} {
-		proposal := &decision.Proposal{ID: block.ID{Creator: proposer, Sequence: sequence}}
-		change := Change{Decision: Decision{Proposal: proposal, Record: block.ID{Sequence: 9}}, Answer: &Answer{}}
-		change.Answer.Block = block.ID{Creator: proposer, Sequence: 8}
-		if c.mayRepeatLostChange(&change) != expected {
-			t.Errorf("the commit of proposal %d has MayRepeat %t, expected %t", sequence, !expected, expected)
-		}
+func TestEveryChangeOfADecisionFromBeforeALostHeadIsFlagged(t *testing.T) {
+	const proposer, party, otherParty = 1, 2, 3
+	for name, test := range map[string]struct {
+		lostMember, approver int
+		// replaceRecord gives the decision a later record.
+		replaceRecord func(n *node, proposal *block.Disclosure, imported block.ID)
+	}{
+		"another party approves":       {party, otherParty, nil},
+		"party after an import":        {party, party, importAfterRestore},
+		"proposer after an import":     {proposer, party, importAfterRestore},
+		"party after an erased import": {party, party, rejectAfterErasure},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4)
+			before, after := w.startNode(), w.startNode()
+			proposal := w.proposeAs(proposer, w.newRule(1, 0, party, otherParty))
+			imported := before.Import(t.Context(), proposal).ID
+			lost := w.chains[test.lostMember].Fork(w.chains[test.lostMember].Head().Sequence)
+			if test.lostMember == party {
+				answer(lost, proposal, block.VerdictApprove)
+			} else {
+				lost.Append()
+				answer(w.chains[party], proposal, block.VerdictApprove)
+			}
+			after.receive(w.chains...)
+			before.receive(w.chains...)
+			before.receive(lost)
+			_, cursor := before.readChanges("", 100)
+			w.areMissingBlocksLost.Store(true)
+			if test.replaceRecord != nil {
+				test.replaceRecord(after, proposal, imported)
+				after.receive(w.chains...)
+			}
+			changes, cursor := after.readChanges(cursor, 100)
+
+			// These blocks follow the lost head's sequence.
+			w.chains[test.lostMember].Extend(3)
+			later := w.proposeAs(proposer, w.newRule(1, 0, party, otherParty))
+			must(t, after.Import(t.Context(), later).Err)
+			for _, answered := range []*block.Disclosure{proposal, later} {
+				answer(w.chains[test.approver], answered, block.VerdictApprove)
+				answer(w.chains[proposer], answered, block.VerdictCommit)
+			}
+			after.receive(w.chains...)
+			laterChanges, _ := after.readChanges(cursor, 100)
+			commitCount := 0
+			for _, change := range append(changes, laterChanges...) {
+				if change.Decision.State == decision.Committed {
+					commitCount++
+				}
+				if change.Decision.Proposal != nil && change.MayRepeat != (change.Decision.ID == proposal.Block) {
+					t.Errorf("change %+v has MayRepeat %t, expected it only for the earlier decision", change, change.MayRepeat)
+				}
+			}
+			if commitCount != 2 {
+				t.Errorf("the changes are %+v, expected two commits", laterChanges)
+			}
+		})
 	}
+}
+
+func importAfterRestore(n *node, proposal *block.Disclosure, _ block.ID) {
+	n.restoreEmptyBackup()
+	must(n, n.Import(n.Context(), proposal).Err)
+}
+
+func rejectAfterErasure(n *node, proposal *block.Disclosure, imported block.ID) {
+	n.own.erase(imported)
+	testnetwork.Must(n.decideOn(proposal, block.VerdictReject))
 }
