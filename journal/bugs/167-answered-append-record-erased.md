@@ -7,15 +7,18 @@
 - **Fix.** `CheckUnanswered` looks up the verdict tags of all members for each untagged record that has terms. A query now decodes
   each page of the index once for all its keys. A call that times out saves its progress for a retry at that node, so no batch is too large.
   Records without terms, which most erasures have, are searched for at most 2 s, and a failure of that search stops no erasure.
-- **Test.** `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
+  A node that is low on space limits the other search too, but only while no linked sibling has space. Otherwise it answers
+  `unavailable` once it has fallen behind, and the client asks that sibling.
+- **Test.** apiserver `TestFullNodeSkipsTheSearchForAnswersOnlyWithoutASiblingWithSpace`, `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
   `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, endtoend `TestAnsweredRecordWithoutTermsIsErasableOnceClosed`, and the tester's script on real processes.
 - **Failed attempts.** The first prototype decoded a page per key and started again at each retry: 23 s for that batch, against a
   limit of 5 s. A replicated mark for disclosed records was rejected: each disclosure and export would become a write, a restore
   would lose marks, and an application that discloses all its records would still need this search.
 - **Cost.** Erasing a record with terms reads its content, and needs a sibling's frontier and a current index. With 300 members
   and 299,000 tagged blocks, 4,096 records take 5 s of CPU time (`BenchmarkErasureCheck`, on an overloaded machine), two thirds of
-  it for the tags. Erasing records without terms takes up to 2 s longer per call.
-- **What remains.** Where the search is limited to 2 s, for records without terms and at a node that is low on space, a batch of over
+  it for the tags. Erasing records without terms takes up to 2 s longer per call. A client that reaches only a full node cannot erase
+  records with terms while a sibling has space.
+- **What remains.** Where the search is limited to 2 s, for records without terms and where no linked node has space, a batch of over
   about 2,000 records among 300 members, or a graph that stands still, lets an answered record pass. A complete search would make
   every erasure wait for the graph and its index, which a full disk stops for good; the duty to erase was put first. Refusing answers to
   records without terms would break programs that give them. The proposer can still close the decision with the party's copy of the

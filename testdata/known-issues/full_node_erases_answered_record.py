@@ -1,6 +1,6 @@
 """Erasing an own open proposal that has an answer is failed_precondition, also at a node whose disk is full.
 
-Another program fills one follower's 128 MiB volume (tmpfs; needs root). A record that was made with Append is disclosed
+Another program fills one follower's 128 MiB volume (tmpfs; needs root). A record without terms is disclosed
 and approved, and then erased at that follower. --control fills no disk.
 """
 
@@ -11,7 +11,7 @@ with Network(2, is_started=False) as network:
     for node in nodes:
         network.mount_data(node, "-t", "tmpfs", "-o", "size=128m", "tmpfs")
     network.start_nodes(network.nodes)
-    block_id = call_until_available(nodes[0], "Append", {"terms": "AAAA"})["id"]
+    block_id = call_until_available(nodes[0], "Append", {"payload": "AAAA"})["id"]
     leader = network.find_leader(0)
     full = next(node for node in nodes if node is not leader)
     reserve_path = full.data_directory / "RESERVE"

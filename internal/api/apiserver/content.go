@@ -140,9 +140,10 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 }
 
 // checkUnanswered lets no erasure depend on a graph and an index that can stand still, as on a full disk, unless its
-// records have terms and the node has space. For the others, it searches for a limited time.
+// records have terms and the node or a sibling, which the client then asks, has space. For the others, it searches for
+// a limited time.
 func (s *recordService) checkUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
-	isLow := s.Space.IsLow()
+	isLow := s.Space.IsLow() && !s.Sequencer.Status().HasSiblingWithSpace
 	if !isLow {
 		if err := s.decisions.CheckUnanswered(ctx, ids, awaitAnswers); err != nil {
 			return err

@@ -32,6 +32,10 @@ import (
 const fakePageRecords = 4
 
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
+	if read := s.readSelected.Load(); read != nil && len(filter.Sequences) > 0 {
+		(*read)(filter, done)
+		return
+	}
 	// The chain keeps no decision, so their lookups and their tracker see an empty one.
 	if filter.IdempotencyKey != "" || filter.Limit == decisions.MaxReadRecords ||
 		filter.FirstSequence > uint64(len(s.records)) {

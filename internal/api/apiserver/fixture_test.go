@@ -160,6 +160,8 @@ type fakeSequencer struct {
 	onList  func(sequencer.RecordFilter)
 	// beforeDecisionRead runs before the decisions or their tracker read the chain.
 	beforeDecisionRead atomic.Pointer[func()]
+	// readSelected, unless it is nil, serves the reads of listed sequences.
+	readSelected atomic.Pointer[func(sequencer.RecordFilter, func(sequencer.RecordPage, error))]
 	// listError fails every page but the first.
 	listError error
 	// readError fails ReadContent and ReadHead.
@@ -167,10 +169,16 @@ type fakeSequencer struct {
 	// afterRead runs once ReadContent has delivered its record.
 	afterRead  func()
 	isReadOnly bool
+
+	hasSiblingWithSpace atomic.Bool
+	// erasureCount counts the calls of EraseRecords.
+	erasureCount atomic.Int64
 }
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
-func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{IsReadOnly: s.isReadOnly} }
+func (s *fakeSequencer) Status() sequencer.Status {
+	return sequencer.Status{IsReadOnly: s.isReadOnly, HasSiblingWithSpace: s.hasSiblingWithSpace.Load()}
+}
 
 func (s *fakeSequencer) ReadHead(done func(block.ID, error)) {
 	done(block.ID{Sequence: s.recordCount.Load()}, s.readError)

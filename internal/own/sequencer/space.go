@@ -135,6 +135,15 @@ func (t *spaceTracker) isAvailable(nodeIndex int) bool {
 		t.isThirdAvailable[leaderIndex]
 }
 
+func (t *spaceTracker) hasSiblingWithSpace() bool {
+	for _, nodeIndex := range t.node.SiblingIndexes() {
+		if t.node.IsLinked(nodeIndex) && !t.isLow[nodeIndex] {
+			return true
+		}
+	}
+	return false
+}
+
 // mayAppend lets two nodes with space carry on. The third then stops storing their entries.
 func (t *spaceTracker) mayAppend() bool {
 	availableCount := 0

@@ -49,6 +49,7 @@ func (s *Sequencer) updateStatus() {
 		PendingRepairs:  s.repairer.countPending(),
 		Counters:        s.counters,
 	}
+	status.HasSiblingWithSpace = s.space.hasSiblingWithSpace()
 	nodeCounters := s.node.Counters()
 	status.Counters.LeaderChanges = nodeCounters.LeaderChanges
 	status.Counters.SyncCount = nodeCounters.SyncCount
