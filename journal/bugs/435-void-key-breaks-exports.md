@@ -7,7 +7,7 @@
 - **Cause.** A node keeps such blocks valid through the void amendment, since others point to them. Bundles and `GetRoster` carry
   only the amendments in effect.
 - **Fix.** An export is valid or refused. It omits the proposals under such a key that an interval's verdicts answer, and the
-  answers of a member without admission, which never count. Any other such block makes it `failed_precondition`, with the remedy.
+  answers of a member without admission that do not count. Any other such block makes it `failed_precondition`, with the remedy.
 - **Test.** apiserver `TestExportUnderAVoidKeyIsValidOrRefused`, `TestIntervalWithAVerdictOnAProposalUnderAVoidKeyVerifies` and
   `TestProofUnderAVoidKeyIsNotExported`. `void_root_key_blocks_export.py` in `testdata/known-issues` is expected to fail.
 - **Failed attempts.** On paper: bundles that carry void amendments. Retired governors can sign any number of void admissions, so

@@ -228,10 +228,12 @@ func (e *exporter) addVerdicts(
 	for _, isSelected := range []func(*decisions.Answer) bool{
 		func(answer *decisions.Answer) bool { return answer.IsNamed },
 		func(answer *decisions.Answer) bool { return !answer.IsNamed && answer.Counts() },
-		func(answer *decisions.Answer) bool { return !answer.Counts() },
+		func(answer *decisions.Answer) bool {
+			return !answer.Counts() && !e.hasVoidAdmission(answer.Block.Creator)
+		},
 	} {
 		for _, answer := range current.Answers {
-			if answer.MarkIfNamed(named); isSelected(&answer) && !e.hasVoidAdmission(answer.Block.Creator) {
+			if answer.MarkIfNamed(named); isSelected(&answer) {
 				if isInBundle[answer.Block], err = ranges.addBlock(answer.Block); err != nil {
 					return nil, err
 				}

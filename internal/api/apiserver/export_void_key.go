@@ -23,7 +23,7 @@ func (e *exporter) isUnderVoidRootKey(signed *block.HashedRange) (bool, error) {
 	return err == nil && e.members.HasVoidRootKey(&credential), err
 }
 
-// hasVoidAdmission reports whether a decision's bundle omits the answers of creator, none of which counts.
+// hasVoidAdmission reports whether a decision's bundle omits those answers of creator that do not count.
 func (e *exporter) hasVoidAdmission(creator block.MemberID) bool {
 	member, isKnown := e.Replica.Roster().Member(creator)
 	return isKnown && member.HasVoidAdmission

@@ -150,3 +150,24 @@ func TestProofUnderAVoidKeyIsNotExported(t *testing.T) {
 		})
 	}
 }
+
+func TestExportIsRefusedIfTheCommitNamesAnApprovalWithoutAdmission(t *testing.T) {
+	const proposer = 1
+	f := newFixture(t)
+	party := f.addVoidMember()
+	proposal := f.exposeProposalTo(proposer, party)
+	id, salt := proposal.Block, proposal.Terms.Salt
+	approval := f.exposeReference(party, id, block.VerdictTag(salt, id, f.network.Members[party].ID, block.VerdictApprove))
+	envelope := decision.Envelope{Subject: &id, Verdict: block.VerdictCommit, Approvals: []block.ID{approval}}
+	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+	header := f.chains[proposer].AppendHeader(block.Header{
+		Commitment: record.Commitment(id.Creator),
+		Tags:       []block.Tag{block.VerdictTag(salt, id, id.Creator, block.VerdictCommit)},
+	})
+	f.expose(f.chains[proposer].Publish())
+	_, err := receiveExport(t.Context(), f.api, &lacev1.ExportRequest{
+		Proposal:         &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(proposal))},
+		CommitDisclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(header.ID(), block.PartTerms))),
+	})
+	f.expectCode("Export", err, connect.CodeFailedPrecondition)
+}
