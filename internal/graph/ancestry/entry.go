@@ -10,8 +10,11 @@ import (
 type entry struct {
 	*block.HashedRange
 	// isSigned means that the creator's signature is verified, so that it can be made to pay.
-	// isSignatureChecked is set once that is decided.
-	isSigned, isSignatureChecked bool
+	// isHeadKeyTried is set once the signature has been checked under the key of the creator's stored head.
+	isSigned, isHeadKeyTried bool
+	// parentKey is the key in effect at the parent block. If it is nil, the search with keySearchNumber has found none.
+	parentKey       *block.PublicKey
+	keySearchNumber int
 	// exemptSequence is the last block that a quorum of peers is known to hold, or 0.
 	exemptSequence uint64
 	// absentSequence is the first block that the store is known to have lacked, or 0. Its creator's main branch

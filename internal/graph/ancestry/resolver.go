@@ -37,6 +37,7 @@ var ErrNotDelivered = errors.New("the neighbor lacks a block that its pack point
 type View interface {
 	Contains(id block.ID) (bool, error)
 	Head(creator block.MemberID) block.ID
+	CredentialAt(id block.ID) (block.Credential, error)
 }
 
 // Options configures a Resolver.
@@ -45,8 +46,10 @@ type Options struct {
 	// Source is the member that has sent the pack.
 	Source        block.MemberID
 	MaxGroupBytes int
-	// VerifySignature reports whether a fetched range is known to be signed by its creator.
-	VerifySignature func(*block.HashedRange) bool
+	// VerifySignature reports whether a range is signed with a key.
+	VerifySignature func(*block.HashedRange, block.PublicKey) bool
+	// VerifyCredential returns why the roster does not certify a key.
+	VerifyCredential func(*block.Credential) error
 }
 
 // need is a block with the reason to admit it.

@@ -29,7 +29,7 @@ type fixture struct {
 	offender    *testnetwork.Chain
 	// isHeldByPeers answers for a quorum of the peers.
 	isHeldByPeers                   func(block.ID) bool
-	areSignaturesValid              bool
+	verificationCount               int
 	requestCount, questionCount     int
 	maxGroupBytes, batchCount       int
 	lookupCount, maxStepLookupCount int
@@ -37,7 +37,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	f := &fixture{Node: testquota.NewNode(t), t: t, source: testquota.NewNode(t), areSignaturesValid: true}
+	f := &fixture{Node: testquota.NewNode(t), t: t, source: testquota.NewNode(t)}
 	f.offender, f.isHeldByPeers = f.NewChain(testquota.Offender), func(block.ID) bool { return false }
 	f.sourceIndex, f.maxGroupBytes = testquota.SecondOffender, roster.MinGroupBytesLimit
 	common := f.offender.Extend(2)
@@ -68,15 +68,24 @@ func (f *fixture) forkAtSource(rangeCount int) block.ID {
 	return fork.Head()
 }
 
+func (f *fixture) verifySignature(signed *block.HashedRange, key block.PublicKey) bool {
+	f.verificationCount++
+	check := block.SignatureCheck{Key: key, ID: signed.LastID(), Signature: signed.Signature}
+	return f.Network.Roster.Verifier().Verify([]block.SignatureCheck{check})[0]
+}
+
 func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, err error) {
 	resolver := ancestry.NewResolver(ancestry.Options{
 		View: countingView{f.Store.Committed(), &f.lookupCount}, Source: f.GetID(f.sourceIndex),
 		MaxGroupBytes:   f.maxGroupBytes,
-		VerifySignature: func(*block.HashedRange) bool { return f.areSignaturesValid },
+		VerifySignature: f.verifySignature, VerifyCredential: f.Network.Roster.VerifyCredential,
 	}, ranges, func(int) bool { return true })
 	for err == nil {
 		plan, startCount := f.NewPlan(), f.lookupCount
-		step := testnetwork.Must(resolver.Advance(plan))
+		step, advanceErr := resolver.Advance(plan)
+		if advanceErr != nil {
+			return false, advanceErr
+		}
 		f.maxStepLookupCount = max(f.maxStepLookupCount, f.lookupCount-startCount)
 		switch {
 		case step.IsIncomplete:
@@ -135,20 +144,6 @@ func TestForkBeyondOneAllowanceIsStoredForASecondSponsorThePeersOrTheOwnChain(t 
 
 	f = newFixture(t)
 	f.expectResolution(true, f.pointAtSource(testquota.Self, f.forkAtSource(5*rangesPerBase)))
-}
-
-func TestFetchedRangeSponsorsOnlyWithAValidSignature(t *testing.T) {
-	for isValid, payer := range map[bool]int{true: testquota.Importer, false: testquota.Honest} {
-		f := newFixture(t)
-		f.areSignaturesValid = isValid
-		imported := f.pointAtSource(testquota.Importer, f.forkAtSource(1))
-		f.expectResolution(true, f.pointAtSource(testquota.Honest, imported.LastID()))
-		allowances := f.GetBalances().Allowances
-		// The importer is between the honest member and the fork.
-		if len(allowances) != 1 || allowances[0].Sponsor != f.GetID(payer) || (allowances[0].DirectCount == 1) != isValid {
-			t.Errorf("with validity %t the used allowances are %v, expected that of member %d", isValid, allowances, payer)
-		}
-	}
 }
 
 func TestUnsponsoredForkIsDroppedEvenIfThePeersHoldIt(t *testing.T) {
@@ -501,7 +496,6 @@ func TestWaitingRootsDoNotEachPlanTheirCommonPastAgain(t *testing.T) {
 	}
 }
 
-// The members are convicted, so that their ranges sponsor without a signature.
 func TestSponsorListsDoNotGrowWithTheDepthOfAPast(t *testing.T) {
 	const depth, maxBytesPerRange = 3000, 4 << 10
 	f := newFixture(t)

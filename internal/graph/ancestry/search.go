@@ -35,9 +35,9 @@ type searchState struct {
 // cycle although blocks cannot, so it plans whole strongly connected components (Tarjan's algorithm).
 type search struct {
 	*Resolver
-	plan                          *quota.Plan
-	stack                         []*entry
-	visitCount, verificationCount int
+	plan       *quota.Plan
+	stack      []*entry
+	visitCount int
 	// isIncomplete means that lookupCount has ended the search.
 	lookupCount  int
 	isIncomplete bool
@@ -210,17 +210,21 @@ func (s *search) visitDependencies(current *entry) {
 		return
 	}
 	state := &current.search
-	sponsorship, isPastTarget := s.deriveSponsorship(current, state.target.Sponsorship), false
+	sponsorship, isSigned, isPastTarget := state.target.Sponsorship, false, false
+	// A parent has the same creator, so only a pointer needs the signature.
+	if len(current.dependencies) > 1 || current.dependencies[0].id != current.ParentID() {
+		sponsorship, isSigned = s.deriveSponsorship(current, sponsorship)
+	}
 	kept := current.dependencies[:0]
 	for index, next := range current.dependencies {
-		if state.outcome == refused || s.isIncomplete {
+		if next.sequence > state.target.id.Sequence && !isPastTarget {
+			sponsorship, isSigned = s.deriveSponsorship(current, quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}})
+			isPastTarget = true
+		}
+		if state.outcome == refused || s.isIncomplete || !isSigned && next.id != current.ParentID() {
 			kept = append(kept, current.dependencies[index:]...)
 			state.outcome = max(state.outcome, waiting)
 			break
-		}
-		if next.sequence > state.target.id.Sequence && !isPastTarget {
-			sponsorship = s.deriveSponsorship(current, quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}})
-			isPastTarget = true
 		}
 		target := need{next.id, sponsorship}
 		target.IsExempt = target.IsExempt || next.sequence <= current.exemptSequence

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/roster"
 )
 
 // maxUnknownRefusedCount is the length of Source.refusedCreators from which it takes only members of the roster.
@@ -49,19 +51,25 @@ func (f *Fetcher) FetchPast(source *Source, ranges []*block.HashedRange, now tim
 
 func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSigned func(int) bool) *ancestry.Resolver {
 	return ancestry.NewResolver(ancestry.Options{
-		View:            f.getLoopView(),
-		Source:          source.link.Peer().Member,
-		MaxGroupBytes:   f.options.Host.Roster().Settings().MaxGroupBytes,
-		VerifySignature: f.verifyWithCurrentKey,
+		View:             f.getLoopView(),
+		Source:           source.link.Peer().Member,
+		MaxGroupBytes:    f.options.Host.Roster().Settings().MaxGroupBytes,
+		VerifySignature:  f.verifySignature,
+		VerifyCredential: f.verifyCredential,
 	}, ranges, isSigned)
 }
 
-// verifyWithCurrentKey checks a range's signature under the key of its creator's last stored block.
-func (f *Fetcher) verifyWithCurrentKey(signed *block.HashedRange) bool {
-	view := f.getLoopView()
-	credential, err := view.CredentialAt(view.Head(signed.Creator))
-	check := block.SignatureCheck{Key: credential.Key, ID: signed.LastID(), Signature: signed.Signature}
-	return err == nil && f.options.Verifier.Verify([]block.SignatureCheck{check})[0]
+func (f *Fetcher) verifySignature(signed *block.HashedRange, key block.PublicKey) bool {
+	return f.options.Verifier.Verify([]block.SignatureCheck{{Key: key, ID: signed.LastID(), Signature: signed.Signature}})[0]
+}
+
+// verifyCredential blames the source unless this node lacks a roster update.
+func (f *Fetcher) verifyCredential(credential *block.Credential) error {
+	err := f.options.Host.Roster().VerifyCredential(credential)
+	if err != nil && !errors.Is(err, roster.ErrMissingDependency) {
+		return fmt.Errorf("%w: %w", pack.ErrInvalid, err)
+	}
+	return err
 }
 
 // requestExemptions suspends a resolution until the peers have said which of candidates they hold.

@@ -12,8 +12,6 @@ import (
 type Sponsorship struct {
 	// Sponsors have signed arriving blocks that have the range in their past. The nearest is first.
 	Sponsors []block.MemberID
-	// Unverified have such blocks too, but cannot be made to pay.
-	Unverified []block.MemberID
 	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
 	IsExempt bool
 	// HasUnneededEnd means that the range continues past the needed block, to one that no quorum is known to hold.
@@ -33,7 +31,7 @@ type Sponsorship struct {
 func (s *Sponsorship) countBranch(creator, payer block.MemberID) blockstore.BranchCounts {
 	isThird := func(member block.MemberID) bool { return member != creator && member != payer }
 	nearer := s.Sponsors[:slices.Index(s.Sponsors, payer)]
-	if slices.ContainsFunc(nearer, isThird) || slices.ContainsFunc(s.Unverified, isThird) {
+	if slices.ContainsFunc(nearer, isThird) {
 		return blockstore.BranchCounts{Indirect: 1}
 	}
 	return blockstore.BranchCounts{Direct: 1}

@@ -1,0 +1,65 @@
+package ancestry_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/test/testquota"
+)
+
+// The importer's key is in the pointing range, in the store, or in an earlier range that has yet to be fetched.
+func TestFetchedRangeSponsorsUnderWhicheverKeyHasSignedIt(t *testing.T) {
+	for _, test := range []struct{ storedCount, unfetchedCount int }{{0, 0}, {1, 0}, {0, 40}, {1, 40}} {
+		f := newFixture(t)
+		importer := f.NewChain(testquota.Importer)
+		for _, stored := range f.extendAtSource(importer, test.storedCount) {
+			f.StorePack(stored)
+		}
+		if test.unfetchedCount > 0 {
+			f.extendAtSource(importer, 1)
+			importer.RotateKey()
+			f.extendAtSource(importer, test.unfetchedCount)
+		}
+		f.source.StorePack(importer.Extend(1, f.forkAtSource(1)))
+		f.expectResolution(true, f.pointAtSource(testquota.Honest, importer.Head()))
+		allowances := f.GetBalances().Allowances
+		if len(allowances) != 1 || allowances[0].Sponsor != f.GetID(testquota.Importer) || allowances[0].DirectCount != 1 {
+			t.Errorf("with %+v the used allowances are %v, expected one direct branch of the importer", test, allowances)
+		}
+	}
+}
+
+// The fork fills several batches, which would be stored before the one with the forged range.
+func TestForgedRangeBringsNoPast(t *testing.T) {
+	for _, isBarred := range []bool{false, true} {
+		f := newFixture(t)
+		if isBarred {
+			f.ConvictMembers(testquota.Honest)
+		}
+		forged := f.NewChain(testquota.Honest).Extend(1, f.forkAtSource(2*rangesPerBase))
+		forged.Signature[0]++
+		f.source.StorePack(forged)
+		_, err := f.resolvePack(f.pointAtSource(testquota.Importer, forged.LastID()))
+		if !errors.Is(err, pack.ErrInvalid) || f.batchCount > 0 {
+			t.Errorf("the error is %v after %d batches, expected ErrInvalid before the first", err, f.batchCount)
+		}
+	}
+}
+
+// Each range has a pointer, and the key is known only once the walk has reached the first.
+func TestLongChainUnderANewKeyTakesAtMostTwoVerificationsPerRange(t *testing.T) {
+	const rangeCount = 1500
+	f := newFixture(t)
+	importer := f.NewChain(testquota.Importer)
+	f.StorePack(f.extendAtSource(importer, 1)...)
+	importer.RotateKey()
+	target := f.forkAtSource(1)
+	for range rangeCount {
+		f.source.StorePack(importer.Extend(1, target))
+	}
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, importer.Head()))
+	if f.verificationCount > 2*rangeCount {
+		t.Errorf("%d ranges take %d verifications, expected at most two each", rangeCount, f.verificationCount)
+	}
+}
