@@ -2,9 +2,15 @@ package ancestry_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testquota"
 )
 
@@ -62,4 +68,29 @@ func TestLongChainUnderANewKeyTakesAtMostTwoVerificationsPerRange(t *testing.T) 
 	if f.verificationCount > 2*rangeCount {
 		t.Errorf("%d ranges take %d verifications, expected at most two each", rangeCount, f.verificationCount)
 	}
+}
+
+// pointToForksAtSource stores count forks at the source, and blocks of chain that point to them.
+func (f *fixture) pointToForksAtSource(chain *testnetwork.Chain, count int) {
+	var targets []block.ID
+	for index := range count {
+		fork := testquota.StartFork(f.offender, 1, index)
+		f.source.StorePack(fork.Publish())
+		targets = append(targets, fork.Head())
+	}
+	for chunk := range slices.Chunk(targets, block.MaxPointers) {
+		f.source.StorePack(chain.Extend(1, chunk...))
+	}
+}
+
+// The accomplice points to branches that the honest member already holds, which costs it nothing there. It has spent
+// its own allowance at this node on others.
+func TestHonestSponsorBringsAllThatOneAccompliceCanGiveItsNodes(t *testing.T) {
+	f := newFixture(t)
+	f.ConvictMembers(testquota.Offender)
+	spent := wire.Allowance{Sponsor: f.GetID(testquota.Importer), DirectCount: quota.MaxDirectBranchCount}
+	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{spent}})
+	accomplice := f.NewChain(testquota.Importer)
+	f.pointToForksAtSource(accomplice, network.NodeCount*quota.MaxSponsoredBranchCount)
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, accomplice.Head()))
 }

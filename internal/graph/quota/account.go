@@ -16,11 +16,16 @@ const (
 	oneForkerMultiplier = network.NodeCount + 1
 	maxMultiplier       = network.NodeCount * (1 + oneForkerMultiplier)
 
-	// MaxSponsoredBranchCount is how many branches a sponsor brings under the genesis quota. A branch stays in memory
-	// for good, so only a higher base raises the count.
+	// MaxSponsoredBranchCount is how many branches one accomplice of a forker can give a node under the genesis quota,
+	// and how many a barred sponsor brings. A branch stays in memory for good, so the counts do not refill.
 	MaxSponsoredBranchCount = 1000
-	// MaxDirectBranchCount of them are direct. The rest exceeds what one importer brings to all of a member's nodes.
-	MaxDirectBranchCount = MaxSponsoredBranchCount / (network.NodeCount + 2)
+	// MaxDirectBranchCount of them are direct. The rest are the forked ends of ranges that the accomplice relays, and
+	// exceed the direct branches at all of a member's nodes.
+	MaxDirectBranchCount  = MaxSponsoredBranchCount / (network.NodeCount + 2)
+	maxRelayedBranchCount = MaxSponsoredBranchCount - MaxDirectBranchCount
+	// MaxIndirectBranchCount is the limit of a sponsor in good standing. An accomplice can point to all that it has
+	// given that sponsor's nodes, and cannot use this limit itself: an indirect branch takes a third member's signature.
+	MaxIndirectBranchCount = network.NodeCount*MaxSponsoredBranchCount + MaxDirectBranchCount
 
 	// overheadShare of a base is the capacity of memberState.overhead. An organization's tips leave that much of its
 	// allowance unused.
@@ -43,6 +48,7 @@ type memberState struct {
 	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
 	account, allowance            bucket
 	branchCounts, maxBranchCounts blockstore.BranchCounts
+	maxRelayedCount               uint64
 	// overhead limits what all sponsors together pay for the signatures and keys of ranges that the member itself
 	// sends.
 	overhead bucket
@@ -63,6 +69,7 @@ type memberState struct {
 	pacing          pacingState
 }
 
+// setQuota follows the change of standingLimit.
 func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount int) {
 	multiplier := float64(oneForkerMultiplier)
 	if convictionCount > 1 {
@@ -74,7 +81,11 @@ func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount
 	m.overhead.capacity, m.overhead.bytesPerSecond = overheadShare*base, rate
 	scale := base / float64(genesisQuota.BaseBytes)
 	m.maxBranchCounts.Direct = uint64(scale * MaxDirectBranchCount)
-	m.maxBranchCounts.Indirect = uint64(scale * (MaxSponsoredBranchCount - MaxDirectBranchCount))
+	m.maxBranchCounts.Indirect = uint64(scale * MaxIndirectBranchCount)
+	m.maxRelayedCount = uint64(scale * maxRelayedBranchCount)
+	if m.isBarred() {
+		m.maxBranchCounts.Indirect = m.maxRelayedCount
+	}
 }
 
 func (m *memberState) isBarred() bool { return m.standingLimit != Unlimited }

@@ -105,7 +105,6 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 			current.pacing = pacingState{settled: sample, latest: sample}
 			l.members[member.ID] = current
 		}
-		current.setQuota(member.Quota, cmp.Or(members.Settings().Quota, roster.DefaultQuota()), convictionCount)
 		switch {
 		case isConvicted(member.ID):
 			current.standingLimit = 0
@@ -114,6 +113,7 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 		default:
 			current.standingLimit = Unlimited
 		}
+		current.setQuota(member.Quota, cmp.Or(members.Settings().Quota, roster.DefaultQuota()), convictionCount)
 		l.order = append(l.order, current)
 		l.updateLimit(current)
 	}

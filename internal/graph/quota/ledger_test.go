@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testquota"
@@ -140,11 +141,12 @@ func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
 	if count != quota.MaxDirectBranchCount {
 		t.Fatalf("the importer has brought %d direct branches, expected %d", count, quota.MaxDirectBranchCount)
 	}
-	for count < 2*quota.MaxSponsoredBranchCount && admitNext(n, testquota.SecondOffender, importer) {
+	for count < 2*quota.MaxIndirectBranchCount && admitNext(n, testquota.SecondOffender, importer) {
 		count++
 	}
-	if actual := n.GetUsage(importer).SponsoredBranchCount; actual != quota.MaxSponsoredBranchCount {
-		t.Fatalf("the importer has brought %d branches, expected %d", actual, quota.MaxSponsoredBranchCount)
+	const expectedCount = quota.MaxDirectBranchCount + quota.MaxIndirectBranchCount
+	if actual := n.GetUsage(importer).SponsoredBranchCount; actual != expectedCount {
+		t.Fatalf("the importer has brought %d branches, expected %d", actual, expectedCount)
 	}
 	n.AdvanceTime(24 * time.Hour)
 	n.ReopenLedger()
@@ -154,6 +156,20 @@ func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
 			!admitNext(current, importer, honest) {
 			t.Errorf("node %d does not charge a further branch to the next sponsor", index)
 		}
+	}
+}
+
+func TestBarredSponsorBringsFewerIndirectBranches(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	n.ConvictMembers(offender, importer)
+	const expectedCount = quota.MaxSponsoredBranchCount - quota.MaxDirectBranchCount
+	spent := wire.Allowance{Sponsor: n.GetID(testquota.SecondOffender), DirectCount: quota.MaxDirectBranchCount}
+	n.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{spent}})
+	for index := range expectedCount + 1 {
+		n.admitRange(testquota.StartFork(chain, 1, index).Publish(), false, testquota.SecondOffender, importer)
+	}
+	if actual := n.GetUsage(importer).SponsoredBranchCount; actual != expectedCount {
+		t.Errorf("the barred sponsor has brought %d branches, expected %d", actual, expectedCount)
 	}
 }
 

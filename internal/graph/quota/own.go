@@ -72,10 +72,11 @@ func (l *Ledger) GetOwnRoom() Room {
 }
 
 // GetOwnBranchLimit returns how many fork branches the organization's tips may bring into its chain's past.
+// Most of the indirect ones are reserved for the past of members in good standing, whose tips are never withheld.
 func (l *Ledger) GetOwnBranchLimit() (limit blockstore.BranchCounts) {
 	if own := l.members[l.options.Self]; own != nil {
 		limit.Direct = uint64(ownBranchShare * float64(own.maxBranchCounts.Direct))
-		limit.Indirect = uint64(ownBranchShare * float64(own.maxBranchCounts.Indirect))
+		limit.Indirect = uint64(ownBranchShare * float64(own.maxRelayedCount))
 	}
 	return limit
 }

@@ -92,7 +92,7 @@ func (p *Plan) findRelayPayer(creator block.MemberID, sponsorship Sponsorship, p
 	case count < maxUnsignedEndCount:
 		return payer
 	case relay.id != creator && slices.Contains(sponsorship.Sponsors, relay.id) &&
-		uint64(count) < relay.maxBranchCounts.Indirect && relay.allowance.getBalance() > planned.allowanceBytes:
+		uint64(count) < relay.maxRelayedCount && relay.allowance.getBalance() > planned.allowanceBytes:
 		return relay
 	default:
 		return nil
