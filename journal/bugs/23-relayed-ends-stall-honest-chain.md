@@ -16,8 +16,13 @@
   honest sponsor. A block behind more than 8 such branches waits for its relay's next block, or for the peers' answer.
 - **Second fix.** Ends that the peers hold took one round trip each, so that 160 of them outlasted a fetch, and their branches fell on the
   honest sponsor. One question now covers 256, and nobody pays: ancestry `TestForkedEndsThatThePeersHoldTakeFewQuestionsAndNoneOfASponsorsBranches`.
-- **Not fixed.** An accomplice that continues the forker's chain differently after each of 200 blocks that an honest member references makes that member pay a branch for each:
-  `testdata/known-issues/accomplice_spends_honest_branches.py`. The member's chain then waits until a third of the node's peers hold the next branch. Letting the forker's account pay
-  instead would end that, but would lift every importer's limit too. In the simulator, a chain also waited at a node whose only honest neighbor had taken 850 forked ends. By the rules, and not run: it can wait behind three forkers, behind a long partition with a flood on
-  each side, or behind an accomplice that splits a long chain into one-block ranges.
-  An accomplice that points to over 1,000 relayed ends that an organization already holds should stop that organization's chain as in [bug 415](415-offered-forks-stall-honest-chain.md).
+- **Third fix.** A member whose branches a coalition had spent waited until a third of a node's peers held the next one, which could be never. Now each of a member's
+  limits grows by its own size per day, but only while one of its blocks waits. Every past is finite, so every block arrives. The wait also sets the member's used share to 1:
+  a refused batch is rolled back, so no alert had fired. The tests are in ancestry's `waiting_test.go`: an accomplice that continues the forker's chain differently after each
+  reference, a coalition that has spent the indirect branches, and a relay with over 800 ends. Its last test shows that a flood on each side of a partition, and ranges
+  of one block, only ever waited for the refill of bytes. Pointers to relayed ends are [bug 451](451-pointers-to-relayed-ends.md).
+  - Rejected on paper: a refill up to the limit, which never admits a block that needs more than the limit; and a faster rate, which an importer would get too.
+  - Cost: an importer that is not revoked adds 200 branches a day at each node, or 3,200 with a third colluder, while `LaceForkImport` names it.
+- **Not fixed.** The delay. An accomplice that continues the forker's chain differently after each of 200 blocks that an honest member references makes that member pay a branch
+  for each, and the next takes 7.2 minutes: `testdata/known-issues/accomplice_spends_honest_branches.py`. On paper, a sponsor could continue its own last target for free. An
+  importer could then do so without end, by extending the branch at a sibling in between. Charging whoever extended the branch lets the importer frame an honest member.

@@ -25,15 +25,7 @@ func TestAccompliceCannotSpendAnHonestMembersBranches(t *testing.T) {
 	f := newFixture(t)
 	honest, accomplice := f.NewChain(testquota.Honest), f.NewChain(f.sourceIndex)
 	for index := range quota.MaxDirectBranchCount + 1 {
-		fork := testquota.StartFork(f.offender, f.offender.Head().Sequence, 0)
-		f.source.StorePack(fork.Publish())
-		imported := accomplice.Extend(1, fork.Head())
-		f.source.StorePack(imported)
-		f.expectResolution(true, imported)
-		f.source.StorePack(f.offender.Extend(1))
-		reference := honest.Extend(1, f.offender.Head())
-		f.source.StorePack(reference)
-		if !testnetwork.Must(f.resolvePack(reference)) {
+		if !testnetwork.Must(f.resolvePack(f.signReferenceBesideFork(honest, accomplice))) {
 			t.Fatalf("honest block %d is deferred", index+1)
 		}
 	}

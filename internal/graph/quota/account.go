@@ -17,7 +17,7 @@ const (
 	maxMultiplier       = network.NodeCount * (1 + oneForkerMultiplier)
 
 	// MaxSponsoredBranchCount is how many branches one accomplice of a forker can give a node under the genesis quota,
-	// and how many a barred sponsor brings. A branch stays in memory for good, so the counts do not refill.
+	// and how many a barred sponsor brings. A branch stays in memory for good, so only branchCredit exceeds a count.
 	MaxSponsoredBranchCount = 1000
 	// MaxDirectBranchCount of them are direct. The rest are the forked ends of ranges that the accomplice relays, and
 	// exceed the direct branches at all of a member's nodes.
@@ -49,6 +49,7 @@ type memberState struct {
 	account, allowance            bucket
 	branchCounts, maxBranchCounts blockstore.BranchCounts
 	maxRelayedCount               uint64
+	credit                        branchCredit
 	// overhead limits what all sponsors together pay for the signatures and keys of ranges that the member itself
 	// sends.
 	overhead bucket
@@ -102,6 +103,8 @@ func (m *memberState) hasBalance(plannedBytes float64) bool {
 
 func (m *memberState) debitAllowance(byteCount float64, branchCounts blockstore.BranchCounts, now time.Time) {
 	m.allowance.usedBytes += byteCount
+	m.credit.debit(m.branchCounts.Direct, branchCounts.Direct, m.maxBranchCounts.Direct)
+	m.credit.debit(m.branchCounts.Indirect, branchCounts.Indirect, m.maxBranchCounts.Indirect)
 	m.branchCounts = m.branchCounts.Add(branchCounts)
 	m.sponsoredBytes += uint64(byteCount)
 	m.pacing.sponsoredAt = now

@@ -178,7 +178,8 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 // Advance refills the buckets and follows the neighbors' advertisements.
 // isRecovered tells that the node holds what its siblings held when it started.
 func (l *Ledger) Advance(now time.Time, isRecovered bool) {
-	seconds := max(now.Sub(l.refilledAt).Seconds(), 0)
+	elapsed := max(now.Sub(l.refilledAt), 0)
+	seconds := elapsed.Seconds()
 	l.refilledAt = now
 	for _, current := range l.order {
 		current.allowance.refill(seconds)
@@ -190,6 +191,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 		}
 		current.account.refill(seconds)
 		current.overhead.refill(seconds)
+		current.credit.accrue(elapsed)
 		l.refillRelayedBranches(current, seconds)
 		l.trackHistory(current, isRecovered)
 		if current.isExhausted {
@@ -262,6 +264,7 @@ type Usage struct {
 	// SponsoredBranchCount is the number of fork branches that the member has ever brought.
 	SponsoredBranchCount uint64
 	// AllowanceUsedShare is the spent part of the allowance's bytes or branches, whichever is larger.
+	// It is at least 1 while a block of the member waits for more branches than are left.
 	AllowanceUsedShare float64
 	// IsExhausted reports that the member's blocks are deferred.
 	IsExhausted bool
@@ -275,6 +278,9 @@ func (l *Ledger) ListUsage() []Usage {
 		account, allowance := &current.account, &current.allowance
 		counts, limit := current.branchCounts, current.maxBranchCounts
 		branchShare := max(float64(counts.Direct)/float64(limit.Direct), float64(counts.Indirect)/float64(limit.Indirect))
+		if current.credit.isWaiting() {
+			branchShare = max(branchShare, 1)
+		}
 		quota := roster.Quota{BaseBytes: uint64(account.capacity), BytesPerSecond: uint64(account.bytesPerSecond)}
 		usages[index] = Usage{
 			Member:               current.id,

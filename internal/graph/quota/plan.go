@@ -50,7 +50,7 @@ type planEntry struct {
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
 	relayedEnds                  []*relayedEnd
-	relayedBranchCount           float64
+	relayedBranchCount           uint64
 	overheadBytes                float64
 	branchCounts                 blockstore.BranchCounts
 }
@@ -103,22 +103,29 @@ func (p *Plan) hasUnbarredSponsor(creator block.MemberID, sponsorship Sponsorshi
 	})
 }
 
-// findPayer returns the nearest sponsor other than creator that has an allowance left, or nil.
-// The own chain's past is stored at any cost.
+// findPayer returns the nearest sponsor other than creator that has an allowance left. If there is none, it returns nil,
+// and those in good standing that lack a branch start to earn credit. The own chain's past is stored at any cost.
 func (p *Plan) findPayer(creator block.MemberID, sponsorship Sponsorship) *memberState {
+	var exhausted []*memberState
 	for _, id := range sponsorship.Sponsors {
 		sponsor, planned := p.ledger.members[id], p.entries[id]
 		if sponsor == nil || id == creator {
 			continue
 		}
-		counts, limit := sponsor.branchCounts.Add(planned.branchCounts), sponsor.maxBranchCounts
-		hasBranch := counts.Direct < limit.Direct
+		counts, limit := sponsor.branchCounts, sponsor.maxBranchCounts
+		hasBranch := sponsor.credit.hasBranch(counts.Direct, planned.branchCounts.Direct, limit.Direct)
 		if sponsorship.countBranch(creator, id).Indirect > 0 {
-			hasBranch = counts.Indirect < limit.Indirect
+			hasBranch = sponsor.credit.hasBranch(counts.Indirect, planned.branchCounts.Indirect, limit.Indirect)
 		}
 		if id == p.ledger.options.Self || hasBranch && sponsor.allowance.getBalance() > planned.allowanceBytes {
 			return sponsor
 		}
+		if !hasBranch && !sponsor.isBarred() {
+			exhausted = append(exhausted, sponsor)
+		}
+	}
+	for _, sponsor := range exhausted {
+		sponsor.credit.recordRefusal()
 	}
 	return nil
 }
@@ -243,7 +250,8 @@ func (p *Plan) Commit() {
 		}
 		member.overhead.usedBytes += entry.overheadBytes
 		member.relayedEnds = entry.relayedEnds
-		member.relayedBranchCount += entry.relayedBranchCount
+		member.credit.debit(member.countRelayedBranches(), entry.relayedBranchCount, member.maxRelayedCount)
+		member.relayedBranchCount += float64(entry.relayedBranchCount)
 		if entry.allowanceBytes > 0 || entry.branchCounts != (blockstore.BranchCounts{}) {
 			member.debitAllowance(entry.allowanceBytes, entry.branchCounts, p.ledger.options.Loop.Now())
 			p.ledger.allowanceDebitCount++

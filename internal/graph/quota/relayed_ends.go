@@ -87,17 +87,22 @@ func (p *Plan) describeRelayedEnd(
 // block of its own has the range in its past, as an honest relay's soon does. Otherwise the result is nil.
 func (p *Plan) findRelayPayer(creator block.MemberID, sponsorship Sponsorship, payer *memberState) *memberState {
 	relay := p.ledger.members[sponsorship.Source]
-	planned := p.entries[relay.id]
-	switch count := int(math.Ceil(relay.relayedBranchCount + planned.relayedBranchCount)); {
-	case count < maxUnsignedEndCount:
+	planned, storedCount := p.entries[relay.id], relay.countRelayedBranches()
+	switch {
+	case storedCount+planned.relayedBranchCount < uint64(maxUnsignedEndCount):
 		return payer
-	case relay.id != creator && slices.Contains(sponsorship.Sponsors, relay.id) &&
-		uint64(count) < relay.maxRelayedCount && relay.allowance.getBalance() > planned.allowanceBytes:
-		return relay
-	default:
+	case relay.id == creator || !slices.Contains(sponsorship.Sponsors, relay.id) ||
+		relay.allowance.getBalance() <= planned.allowanceBytes:
 		return nil
+	case !relay.credit.hasBranch(storedCount, planned.relayedBranchCount, relay.maxRelayedCount):
+		relay.credit.recordRefusal()
+		return nil
+	default:
+		return relay
 	}
 }
+
+func (m *memberState) countRelayedBranches() uint64 { return uint64(math.Ceil(m.relayedBranchCount)) }
 
 // replaceRelayedEnd removes the relayed end that signed continues, and adds next unless that is nil.
 // It returns the removed one if signed leaves it before its last block.
