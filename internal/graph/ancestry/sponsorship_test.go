@@ -94,3 +94,14 @@ func TestHonestSponsorBringsAllThatOneAccompliceCanGiveItsNodes(t *testing.T) {
 	f.pointToForksAtSource(accomplice, network.NodeCount*quota.MaxSponsoredBranchCount)
 	f.expectResolution(true, f.pointAtSource(testquota.Honest, accomplice.Head()))
 }
+
+// The sibling has taken the ranges from an accomplice, and has counted their ends against that one.
+func TestPastFromASiblingCostsItsSponsorNothing(t *testing.T) {
+	f := newFixture(t)
+	f.sourceIndex = testquota.Self
+	f.extendWithForkedEnds(50)
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, f.offender.Head()))
+	if usage := f.GetUsage(testquota.Honest); usage.SponsoredBranchCount > 0 || usage.SponsoredBytes > 0 {
+		t.Errorf("the sponsor has used %+v, expected nothing beyond what the sibling reports", usage)
+	}
+}

@@ -181,7 +181,8 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 			return false
 		}
 		// Ledger.Charge debits an exhausted account that has begun to refill, so the sponsor would pay a second time.
-		if isMain && creator.account.getBalance() > plannedBytes {
+		// A sibling has charged whoever caused the range, and reports that in its balances.
+		if isMain && creator.account.getBalance() > plannedBytes || sponsorship.Source == p.ledger.options.Self {
 			payer = nil
 		}
 	}
