@@ -114,6 +114,10 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		n.logger.Warn("the data directory does not record the node index", "error", err)
 	}
 	n.space.reserve = datadir.NewReserve(n.directory.Path, n.directory.MeasureSpace)
+	n.updateSpace(nil) // A reserve that is still held suffices for the start.
+	if err := n.space.reserve.ReleaseForStart(); err != nil {
+		n.logger.Warn("the start may fail for lack of disk space", "error", err)
+	}
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
 	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
 	isArchivePath := func(string) bool { return false }

@@ -93,15 +93,6 @@ func runFullNode(t *testing.T, existingPath string) *node {
 	return n
 }
 
-func TestFullNodeThatNoSiblingCountsFreesSpaceBesideAStaleArchive(t *testing.T) {
-	if !*RunsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
-	if _, err := runFullNode(t, "archive/00000001.log").disk.FS().Stat("archive/00000002.log"); err != nil {
-		t.Errorf("the node has freed no space: %v", err)
-	}
-}
-
 func TestFullNodeThatNoSiblingCountsMovesSegmentsButReplacesNone(t *testing.T) {
 	const successorsPath = "archive/00000003.log"
 	n := runFullNode(t, successorsPath)

@@ -15,6 +15,9 @@ import (
 // ReserveName is the file that holds the reserve.
 const ReserveName = "RESERVE"
 
+// IsReserveName reports whether a file of the data directory holds only space.
+func IsReserveName(name string) bool { return name == ReserveName || name == StartReserveName }
+
 const (
 	// The reserve doubles within these bounds as the data grows. A repair copies a segment of the graph, 32 MiB,
 	// and package diskspace divides the rest.
@@ -67,6 +70,11 @@ func (r *Reserve) Update() (diskspace.Measurement, error) {
 		measured.AvailableBytes -= int64(expectedBytes - heldBytes)
 		err = allocateFile(path, int64(expectedBytes))
 	}
+	if err == nil && measured.AvailableBytes >= measured.ReserveBytes+startReserveBytes {
+		var addedBytes int64
+		addedBytes, err = r.refillStartReserve()
+		measured.AvailableBytes -= addedBytes
+	}
 	return measured, err
 }
 
@@ -77,7 +85,7 @@ func (r *Reserve) growWithData() {
 	var dataBytes uint64
 	// A file that disappears meanwhile only makes the estimate smaller.
 	_ = filepath.Walk(r.directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Name() != ReserveName {
+		if err == nil && !IsReserveName(info.Name()) {
 			dataBytes += uint64(info.Size())
 		}
 		if dataBytes >= maxReserveBytes {

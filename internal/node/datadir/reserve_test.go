@@ -43,3 +43,35 @@ func TestReserveIsReleasedOnAFullDiskAndReturnsWithTheSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestStartReserveServesSeveralStartsAndReturnsWithTheSpace(t *testing.T) {
+	directory := t.TempDir()
+	var availableBytes uint64
+	reserve := NewReserve(directory, func() (uint64, uint64, error) { return availableBytes, 1 << 40, nil })
+	for i, step := range []struct {
+		availableBytes uint64
+		isStart        bool
+		expectedBytes  int64
+	}{
+		{100 << 20, true, startReserveBytes},
+		{0, false, startReserveBytes},
+		{0, true, startReserveBytes - startBytes},
+		{startBytes, true, startReserveBytes - startBytes},
+		{startBytes - 1, true, startReserveBytes - 2*startBytes},
+		{minReserveBytes, false, startReserveBytes - 2*startBytes},
+		{minReserveBytes + startReserveBytes, false, startReserveBytes},
+	} {
+		availableBytes = step.availableBytes
+		_, err := reserve.Update()
+		if err == nil && step.isStart {
+			err = reserve.ReleaseForStart()
+		}
+		info, statErr := os.Stat(filepath.Join(directory, StartReserveName))
+		if err != nil || statErr != nil {
+			t.Fatalf("step %d: %v, %v", i, err, statErr)
+		}
+		if info.Size() != step.expectedBytes {
+			t.Fatalf("step %d: the file has %d bytes, expected %d", i, info.Size(), step.expectedBytes)
+		}
+	}
+}

@@ -64,6 +64,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	requireNoError(t, os.CopyFS(filepath.Join(fixture, "data"), os.DirFS(own.Nodes[0].DataDirectory)))
 	requireNoError(t, os.Remove(filepath.Join(fixture, "data", datadir.ReserveName))) // 8 MiB without content
+	requireNoError(t, os.Remove(filepath.Join(fixture, "data", datadir.StartReserveName)))
 	requireNoError(t, os.RemoveAll(own.Nodes[1].DataDirectory))
 	runLace(t, "restore", backupPath, "--config", own.Nodes[1].Config)
 	for nodeIndex, report := range []*core.CheckReport{&contents.Data, &contents.Backup} {
