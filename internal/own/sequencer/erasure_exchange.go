@@ -6,13 +6,20 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
-// erasureQueryTicks is the longest time between two queries.
-const erasureQueryTicks = uint64(time.Second / cluster.TickInterval)
+const (
+	// erasureQueryTicks is the longest time between two queries.
+	erasureQueryTicks = uint64(time.Second / cluster.TickInterval)
+	// An answer ends after maxAnswerPageCount pages of the log, about 64 MiB, or with the page that brings it to
+	// fullAnswerErasureCount.
+	maxAnswerPageCount     = 32
+	fullAnswerErasureCount = 2048
+)
 
 // erasureExchange lets a follower that has no space for the end of the log erase and serve the records that it holds.
 // It asks the leader which of them the later entries erase. The leader answers after a barrier, so a complete answer
@@ -37,6 +44,8 @@ type erasureExchange struct {
 	isListing    bool
 	// waiters are in the order of their rounds.
 	waiters []erasureWaiter
+	// isAnswering has the siblings for which this node is reading its log. Their queries meanwhile get no answer.
+	isAnswering [network.NodeCount]bool
 }
 
 // erasureWaiter waits for a complete answer to round or a later one.
@@ -107,20 +116,37 @@ func (e *erasureExchange) handleQuery(nodeIndex int, query *clusterwire.ErasureQ
 	barrier := e.operations.addInternal()
 	e.node.AwaitBarrier(barrier, func() error {
 		barrier.finish()
-		if isHeld, err := e.holdsBlock(query.Head); !isHeld || e.checkReadable() != nil {
+		if isHeld, err := e.holdsBlock(query.Head); !isHeld || e.checkReadable() != nil || e.isAnswering[nodeIndex] {
 			return err
 		}
-		erasures, lastIndex, err := e.chain.ListErasures(query.AfterIndex, query.Head.Sequence)
-		if err != nil {
+		return e.sendAnswer(nodeIndex, query)
+	})
+}
+
+// sendAnswer follows a barrier. It reads several pages, because the log can grow by more than one during a barrier.
+func (e *erasureExchange) sendAnswer(nodeIndex int, query *clusterwire.ErasureQuery) error {
+	answer := &clusterwire.ErasureAnswer{Round: query.Round, LastIndex: query.AfterIndex}
+	barrierIndex, hasFailed := e.chain.AppliedIndex(), false
+	addPage := func(int) error {
+		if hasFailed || answer.LastIndex >= barrierIndex || len(answer.Erasures) >= fullAnswerErasureCount {
+			return nil
+		}
+		erasures, lastIndex, err := e.chain.ListErasures(answer.LastIndex, query.Head.Sequence)
+		if hasFailed = err != nil; hasFailed {
 			return e.repairer.repairDamage(err)
 		}
-		answer := &clusterwire.ErasureAnswer{
-			Round: query.Round, LastIndex: lastIndex, IsComplete: lastIndex >= e.chain.AppliedIndex(),
-		}
+		answer.LastIndex = lastIndex
 		for _, erasure := range erasures {
 			answer.Erasures = append(answer.Erasures, clusterwire.Erasure(erasure))
 		}
-		e.node.Send(nodeIndex, answer)
+		return nil
+	}
+	e.isAnswering[nodeIndex] = true
+	return e.executor.ForEach(maxAnswerPageCount, addPage, func() error {
+		e.isAnswering[nodeIndex], answer.IsComplete = false, answer.LastIndex >= barrierIndex
+		if answer.IsComplete || answer.LastIndex > query.AfterIndex {
+			e.node.Send(nodeIndex, answer)
+		}
 		return nil
 	})
 }

@@ -393,3 +393,34 @@ func TestFullFollowersTakeTheRecordsInFlightIfTheyFitAtAll(t *testing.T) {
 		t.Error("the erasure has failed")
 	}
 }
+
+// The log grows by more than a page of entries during each barrier.
+func TestNodeWithoutSpaceForTheLogErasesBesideASlowSiblingUnderLargeAppends(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 1})
+	o := s.Organizations[0]
+	stored := o.appendAndWait(2)
+	s.Clock.RunFor(time.Second)
+	leaderIndex := o.FindLeader().peer.NodeIndex
+	full, slow := o.Nodes[(leaderIndex+1)%len(o.Nodes)], o.Nodes[(leaderIndex+2)%len(o.Nodes)]
+	full.fillDisk(0)
+	o.appendAndWait(20)
+	slow.SetSyncDuration(1100 * time.Millisecond)
+	appendFor := func(duration time.Duration) {
+		const interval = 250 * time.Millisecond
+		for range duration / interval {
+			o.FindLeader().Append([]*Record{o.NewRecord(300_000)}, func(bool) {})
+			s.Clock.RunFor(interval)
+		}
+	}
+	appendFor(20 * time.Second)
+	o.Erase(stored[0])
+	appendFor(7 * time.Second)
+	if paths := full.Disk.FindBytes(stored[0].Request.Payload); !stored[0].isErased || len(paths) > 0 {
+		t.Errorf("erased: %t, and %v holds the payload", stored[0].isErased, paths)
+	}
+	readErr := errors.New("the read has not returned")
+	full.Core().Sequencer.ReadContent(stored[1].ID, func(_ sequencer.Content, err error) { readErr = err })
+	if appendFor(5 * time.Second); readErr != nil {
+		t.Errorf("reading a held record: %v", readErr)
+	}
+}
