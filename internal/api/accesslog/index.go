@@ -19,9 +19,11 @@ import (
 //
 //	bucketCount × (first posting (4) | posting count (4) | checksum (4)) | postings (8 each, ascending)
 //
-// A checksum also covers the bucket's number and the segment's number and size, so that a damaged or
-// misplaced file is rebuilt and never reads as "no entry".
+// A checksum also covers the bucket's number, the segment's number and size, and indexVersion, so that a damaged,
+// misplaced or outdated file is rebuilt and never reads as "no entry".
 const (
+	// indexVersion 1 had no postings for damaged lines.
+	indexVersion    = 2
 	indexNameFormat = "access-%08d.index"
 	// bucketBits gives about 1 KiB of postings per bucket for a full segment.
 	bucketBits   = 12
@@ -50,6 +52,8 @@ type index struct {
 
 	// buildMutex admits one build of an index file at a time.
 	buildMutex sync.Mutex
+	// verifiedThrough is the last segment whose index file the updater has read or built.
+	verifiedThrough int
 
 	// tail has the postings of the last segment up to tailEnd. Only searches extend it, so that it
 	// costs nothing on a node where nobody searches.
@@ -87,7 +91,7 @@ func (x *index) stop() {
 	x.updater.Wait()
 }
 
-// updateFiles indexes the sealed segments that have no index, and removes the indexes of archived ones.
+// updateFiles indexes the sealed segments that have no valid index, and removes the indexes of archived ones.
 // While the disk is short of space, it compresses segments instead.
 func (x *index) updateFiles(ctx context.Context) error {
 	if x.log.isShortOfSpace() {
@@ -108,14 +112,22 @@ func (x *index) updateFiles(ctx context.Context) error {
 		}
 	}
 	for _, number := range segments {
-		if number < end.Segment && !slices.Contains(indexed, number) && ctx.Err() == nil && err == nil {
-			err = x.log.useSegment(number, end, func(source *segmentFile) error {
-				_, err := x.buildFile(source)
-				return err
-			})
+		isDue := number > x.verifiedThrough || !slices.Contains(indexed, number)
+		if number < end.Segment && isDue && ctx.Err() == nil && err == nil {
+			err = x.log.useSegment(number, end, x.updateFile)
 		}
 	}
 	return err
+}
+
+func (x *index) updateFile(source *segmentFile) error {
+	if _, err := x.readBucket(source, getBucket(damagedHash)); err != nil {
+		if _, err := x.buildFile(source); err != nil {
+			return err
+		}
+	}
+	x.verifiedThrough = max(x.verifiedThrough, source.number)
+	return nil
 }
 
 func (x *index) getPath(segment int) string {
@@ -212,7 +224,7 @@ func (x *index) buildFile(source *segmentFile) ([]posting, error) {
 }
 
 func computeChecksum(source *segmentFile, bucket int, postings []byte) uint32 {
-	seed := checksum.Compute(fmt.Append(nil, source.number, source.size, bucket))
+	seed := checksum.Compute(fmt.Append(nil, source.number, source.size, bucket, indexVersion))
 	return checksum.ComputeSeeded(seed, postings)
 }
 

@@ -1,12 +1,14 @@
 package accesslog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"testing"
 
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
@@ -197,6 +199,34 @@ func TestSearchReportsDamageThatMayHideItsID(t *testing.T) {
 			if actions := readActions(t, log, formatID(damagedNumber)); !slices.Equal(actions, []string{ActionDamaged}) {
 				t.Errorf("line %d, indexed %t: actions = %q, expected one damaged line", damagedNumber, isIndexed, actions)
 			}
+		}
+	}
+}
+
+func TestIndexOfAnEarlierVersionIsRebuilt(t *testing.T) {
+	for _, isUpdated := range []bool{false, true} {
+		disk := simdisk.New(0)
+		log := openLog(t, disk)
+		log.index.stop()
+		check(t, log.Append(Entry{Action: "read", IDs: []string{formatID(0)}}))
+		log.segmentBytes = log.getEnd().Offset
+		check(t, log.Append(Entry{Action: "read", IDs: []string{formatID(1)}}))
+		disk.ZeroRange(log.getSegmentPath(1), 0, int(log.segmentBytes))
+		// Version 1 gave that segment no posting.
+		var outdated []byte
+		for bucket := range bucketCount {
+			seed := checksum.Compute(fmt.Append(nil, 1, log.segmentBytes, bucket))
+			outdated = binary.BigEndian.AppendUint32(append(outdated, make([]byte, 8)...), checksum.ComputeSeeded(seed, nil))
+		}
+		check(t, durable.ReplaceFile(disk.FS(), log.index.getPath(1), outdated))
+		if isUpdated {
+			check(t, log.index.updateFiles(t.Context()))
+			if data, _ := durable.ReadFile(disk.FS(), log.index.getPath(1)); slices.Equal(data, outdated) {
+				t.Error("the updater has kept the index of version 1")
+			}
+		}
+		if actions := readActions(t, log, formatID(0)); !slices.Equal(actions, []string{ActionDamaged}) {
+			t.Errorf("updated %t: actions = %q, expected one damaged line", isUpdated, actions)
 		}
 	}
 }
