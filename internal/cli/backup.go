@@ -50,6 +50,8 @@ administer and read_content.`,
 			fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest))
 			if *omitsGraph && manifest.HasGraph {
 				fmt.Fprintln(w, "it includes the graph despite --without-graph, because no peer could return it")
+			} else if !*omitsGraph && !manifest.HasGraph {
+				fmt.Fprintln(w, "it lacks the graph, as the node does; keep an earlier backup that has it")
 			}
 		})
 	})

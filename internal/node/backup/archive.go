@@ -35,7 +35,8 @@ type Manifest struct {
 	Member    block.MemberID `json:"member"`
 	NodeIndex int            `json:"node_index"`
 	CreatedAt time.Time      `json:"created_at"`
-	// HasGraph is false if the block store was left out, to be fetched from peers after a restore.
+	// HasGraph is false if the block store was left out, to be fetched from peers after a restore, or if the node
+	// of a barred member lacks it.
 	HasGraph bool `json:"has_graph"`
 }
 

@@ -37,14 +37,18 @@ type Source struct {
 // so the graph and the roster updates that follow are no older than it.
 func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) error {
 	// No peer could return the graph, and neither a retired key nor a barred member signs the own blocks again.
-	includesGraph = includesGraph || len(s.Core.Replica.ListPeers()) == 0 || s.Core.Replica.IsBarred(s.Self.Member)
+	isBarred := s.Core.Replica.IsBarred(s.Self.Member)
+	includesGraph = includesGraph || len(s.Core.Replica.ListPeers()) == 0 || isBarred
 	ownChain, err := s.startOwnChainBackup(ctx)
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
 	}
+	// A restore without the graph has left it empty for good.
+	lacksGraph := isBarred && s.Core.Store.Durable().Head(s.Self.Member).Sequence == 0 &&
+		s.Core.Sequencer.Status().Head.Sequence > 0
 	archive, err := newArchiveWriter(w, Manifest{
 		Network: s.Core.Replica.Roster().NetworkID(), Member: s.Self.Member, NodeIndex: s.Self.NodeIndex,
-		CreatedAt: time.Now().UTC().Truncate(time.Second), HasGraph: includesGraph,
+		CreatedAt: time.Now().UTC().Truncate(time.Second), HasGraph: includesGraph && !lacksGraph,
 	})
 	if err != nil {
 		return err

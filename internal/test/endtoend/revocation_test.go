@@ -147,6 +147,12 @@ func TestBarredMemberThatIsRestoredWithoutItsGraphReportsNoState(t *testing.T) {
 	d.expectText(d.run(revoked, "content", id, "--terms"), "100")
 	d.expectText(d.run(revoked, "erase", id), "erased: 1")
 	d.run(revoked, "amendment", "export", t.TempDir())
+	if output := d.run(revoked, "backup", path, "--without-graph"); strings.Contains(output, "includes the graph") {
+		t.Errorf("the output is %q, although the node has no graph", output)
+	}
+	if output := d.run(revoked, "backup", path); !strings.Contains(output, "lacks the graph") {
+		t.Errorf("the output is %q, expected it to say that the backup lacks the graph", output)
+	}
 }
 
 func TestBackupOfABarredMemberAlwaysHasItsGraph(t *testing.T) {
