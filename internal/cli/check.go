@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/internal/api/apiserver"
+	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/node"
 	"github.com/salvora/blocklace/internal/node/config"
@@ -45,9 +46,12 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 			return err
 		}
 		defer unlock()
+		archive := node.LocateArchive(&settings.Graph, setup.Self)
+		// The page cache would hide damage of the device. The check reports a file that it cannot read.
+		_, _ = pagecache.EvictFiles(directory), pagecache.EvictFiles(archive)
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
-			ArchiveDirectory: node.LocateArchive(&settings.Graph, setup.Self),
+			ArchiveDirectory: archive,
 			FS:               vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
-	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // A busy store evicts one old page of its log for each new one, which the kernel then reuses. Otherwise the log
@@ -122,19 +121,15 @@ func (f *fileSet) evictLog(start position, end uint32) {
 	if start.segment <= f.lastArchived.Load() {
 		return // an fsync must not wait for the archive
 	}
-	handle, err := f.acquireHandle(handleKey{fileID{start.segment, logFile}, randomAccess})
+	// The previous call may have left a folio that holds start.
+	f.evictFile(fileID{start.segment, logFile}, int64(start.offset-start.offset%pagecache.MaxFolioBytes), int64(end))
+}
+
+func (f *fileSet) evictFile(id fileID, start, end int64) {
+	handle, err := f.acquireHandle(handleKey{id, randomAccess})
 	if err != nil {
 		return // the next read or scrub of the segment reports it
 	}
 	defer f.releaseHandle(handle)
-	// The kernel evicts only whole folios, so the previous call may have left one that holds start.
-	const maxFolioBytes = 2 << 20
-	evictPages(handle.file, int64(start.offset-start.offset%maxFolioBytes), int64(end))
-}
-
-// evictPages drops the synced pages between two offsets. That is only advice, so it ignores errors.
-func evictPages(file vfs.File, start, end int64) {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = pagecache.Evict(descriptor, start, end-start)
-	}
+	pagecache.EvictRange(handle.file, start, end)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // isCached reports whether the page at offset of a file is in the page cache.
@@ -111,5 +112,22 @@ func TestBusyLogLeavesThePageCacheUnlessItIsNeeded(t *testing.T) {
 				t.Error("a recent page is not cached")
 			}
 		})
+	}
+}
+
+func TestRequestedScrubReadsEverySegmentFromTheDevice(t *testing.T) {
+	store := openOnDisk(t, 3<<20)
+	for store.appendedBytes < 8<<20 {
+		appendRanges(t, store, extendUnsigned(store.Committed().Head(block.MemberID{1}), 256, 0))
+		if store.UnsyncedBytes() > 100<<10 {
+			requireNoError(t, flushAndSync(store))
+		}
+	}
+	requireNoError(t, flushAndSync(store))
+	scrub := func() { requireNoError(t, store.Scrub(1<<30)) }
+	scrub()
+	store.RequestDeviceScrub()
+	if readBytes := testtool.CountDeviceReadBytes(t, scrub); readBytes < 8<<20 {
+		t.Errorf("the scrub has read %d bytes from the device, expected all 8 MiB", readBytes)
 	}
 }

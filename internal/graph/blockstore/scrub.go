@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+
+	"github.com/salvora/blocklace/internal/base/pagecache"
 )
 
 // Scrub checks the next maxBytes of the durable log, and starts again after its
@@ -13,6 +16,9 @@ import (
 func (s *Store) Scrub(maxBytes int64) error {
 	s.scrubMu.Lock()
 	defer s.scrubMu.Unlock()
+	if s.scrubber.at == (position{}) {
+		s.scrubber.readsDevice = s.isDeviceScrubRequested.Swap(false)
+	}
 	isFinished, err := s.scrubber.advance(maxBytes)
 	if isFinished {
 		s.scrubber.at = position{}
@@ -20,12 +26,18 @@ func (s *Store) Scrub(maxBytes int64) error {
 	return err
 }
 
+// RequestDeviceScrub makes the next pass of Scrub read from the device, whose damage the page cache would hide.
+func (s *Store) RequestDeviceScrub() { s.isDeviceScrubRequested.Store(true) }
+
 // scrubber verifies the files of a store in log order. It is not safe for concurrent use.
 type scrubber struct {
 	store *Store
 	at    position
 	// enteredAt is rewriteLog.count when the scrub entered its segment.
 	enteredAt uint64
+	// readsDevice makes the pass evict each file from the page cache before it reads it. evicted is in the segment's log.
+	readsDevice bool
+	evicted     pagecache.Cursor
 }
 
 // advance checks about maxBytes, and reports whether it reached the end.
@@ -86,6 +98,7 @@ func (s *scrubber) scrubNext(end position, maxBytes int64) (int64, error) {
 	}
 	switch at.offset {
 	case 0:
+		s.evictMetadata(isSealed)
 		checkedBytes, err := s.store.scrubMetadata(at.segment, isSealed)
 		s.enteredAt = s.store.rewrites.count.Load()
 		if err == nil {
@@ -100,6 +113,24 @@ func (s *scrubber) scrubNext(end position, maxBytes int64) (int64, error) {
 			return 0, errRewritten
 		}
 		return s.scrubRecords(limit, maxBytes)
+	}
+}
+
+// evictMetadata precedes the scrub of a segment.
+func (s *scrubber) evictMetadata(isSealed bool) {
+	s.evicted = pagecache.Cursor{}
+	s.evictLog(fileHeaderBytes)
+	if s.readsDevice && isSealed {
+		for _, kind := range []fileKind{indexFile, manifestFile} {
+			s.store.files.evictFile(fileID{s.at.segment, kind}, 0, math.MaxInt64)
+		}
+	}
+}
+
+// evictLog precedes a read of the segment's log up to end.
+func (s *scrubber) evictLog(end int64) {
+	if start, end := s.evicted.Advance(end); s.readsDevice && start < end {
+		s.store.files.evictFile(fileID{s.at.segment, logFile}, start, end)
 	}
 }
 
@@ -155,6 +186,7 @@ func (s *scrubber) scrubRecords(limit uint32, maxBytes int64) (int64, error) {
 	start := at.offset
 	stepBytes := uint32(min(maxBytes, maxReadBytes, int64(limit-start)))
 	data := make([]byte, min(stepBytes+maxRecordBytes, limit-start))
+	s.evictLog(int64(start) + int64(len(data)))
 	err := s.store.readLog(data, *at, sequentialAccess)
 	if err := cmp.Or(s.store.rewrites.check(at.segment, s.enteredAt), err); err != nil {
 		return 0, err

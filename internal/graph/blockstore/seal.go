@@ -1,6 +1,10 @@
 package blockstore
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/internal/base/pagecache"
+)
 
 const (
 	// journalSyncBytes is how much of the journal may be unsynced. Losing that part
@@ -50,7 +54,7 @@ func (s *Store) SyncMetadata() error {
 			err = s.sealSegment(item.segment)
 		} else {
 			err = item.segment.syncJournal()
-			evictPages(item.segment.journal, 0, item.journalSize) // only recovery reads it
+			pagecache.EvictRange(item.segment.journal, 0, item.journalSize) // only recovery reads it
 		}
 		if err != nil {
 			return s.recordFailure(err)

@@ -142,6 +142,8 @@ type Store struct {
 
 	scrubMu  sync.Mutex
 	scrubber scrubber
+	// isDeviceScrubRequested is set by RequestDeviceScrub until the next pass starts.
+	isDeviceScrubRequested atomic.Bool
 }
 
 // position is a byte offset in the log.

@@ -23,6 +23,8 @@ const (
 	scrubJobCount = 16
 	scrubJobBytes = 256 << 10
 	scrubJobPause = 40 * time.Millisecond
+	// deviceScrubInterval spares the disk of a small graph, whose passes follow each other closely.
+	deviceScrubInterval = 10 * time.Minute
 	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, up to blockstore.MaxMergeDelay. At
 	// peak it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
 	busyBlocksPerSecond = 22_500
@@ -64,6 +66,8 @@ type restorer struct {
 	isScrubbing   bool
 	isMoving      bool
 	nextMove      time.Time
+
+	nextDeviceScrub time.Time
 
 	repair *blockstore.Repair
 	// isRepairBusy is set while a job uses repair.
@@ -126,6 +130,10 @@ func (r *restorer) scrub() {
 	}
 	if r.isScrubbing || now.Before(r.nextScrub) {
 		return
+	}
+	if !now.Before(r.nextDeviceScrub) {
+		r.nextDeviceScrub = now.Add(deviceScrubInterval)
+		r.store.RequestDeviceScrub()
 	}
 	r.isScrubbing, r.nextScrub = true, now.Add(scrubInterval)
 	r.runScrubJobs(scrubJobCount)

@@ -3,6 +3,7 @@ package ownchain
 import (
 	"errors"
 
+	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -36,6 +37,9 @@ type Scrub struct {
 	IsComplete bool
 	// IsThrottled makes the next step small.
 	IsThrottled bool
+	// ReadsDevice makes the pass evict the log from the page cache before it reads it. The cache would hide damage.
+	ReadsDevice bool
+	evicted     pagecache.Cursor
 }
 
 // windowReader reads nearby regions of the log with few system calls.
@@ -190,6 +194,9 @@ func (s *Scrub) checkExtent(reader *windowReader, candidate Damage) ([]byte, err
 	windowIndex := commandWindow
 	if candidate.Sequence != 0 {
 		windowIndex = contentWindow
+	}
+	if s.ReadsDevice {
+		s.chain.log.Evict(s.evicted.Advance(candidate.Extent.End() + scrubWindowBytes))
 	}
 	data, err := reader.read(windowIndex, candidate.Extent.Offset, candidate.Extent.Length)
 	if err == nil && candidate.Extent.Verify(data) != nil {

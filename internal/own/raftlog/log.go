@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -270,6 +271,9 @@ func (l *Log) ReadStored(offset int64, length uint32) ([]byte, error) {
 	}
 	return data, nil
 }
+
+// Evict drops the bytes from start to end from the page cache. It is safe for concurrent use.
+func (l *Log) Evict(start, end int64) { pagecache.EvictRange(l.file, start, end) }
 
 // StoredEntry locates an entry. Its content follows the immutable Prefix, up to ContentEnd.
 type StoredEntry struct {

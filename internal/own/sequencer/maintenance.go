@@ -51,6 +51,8 @@ type maintainer struct {
 	nextScrubTick uint64
 	// passStartTick is when the last pass started, and earlyPassTick when the rest after it has lasted as long.
 	passStartTick, earlyPassTick uint64
+	// devicePassTick is when a pass reads the whole log from the device again. Early ones read only its erased regions there.
+	devicePassTick uint64
 	// passRepairCount is the number of repairs when the last pass of the scrub started, and followsRepair
 	// reports that it had grown since the pass before.
 	passRepairCount uint64
@@ -152,6 +154,9 @@ func (m *maintainer) mustYieldCPU() bool {
 func (m *maintainer) startScrubStep() {
 	if m.scrub == nil {
 		m.scrub, m.passStartTick = m.chain.NewScrub(), m.executor.TickCount()
+		if m.scrub.ReadsDevice = m.passStartTick >= m.devicePassTick; m.scrub.ReadsDevice {
+			m.devicePassTick = m.passStartTick + scrubRestTicks
+		}
 		m.followsRepair = m.isPassRequested || m.counters.Repairs != m.passRepairCount
 		m.isPassRequested = false
 		m.passRepairCount = m.counters.Repairs

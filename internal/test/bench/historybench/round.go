@@ -14,9 +14,9 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/node/datadir"
-	"github.com/salvora/blocklace/internal/test/bench/host"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 )
@@ -123,7 +123,7 @@ func (b *benchmark) removeBacklog(n *testbed.Node) error {
 }
 
 func (b *benchmark) measureCatchUp(ctx context.Context, measured *RoundResult) error {
-	if err := host.EvictFiles(b.options.Testbed.Directory); err != nil {
+	if err := pagecache.EvictFiles(b.options.Testbed.Directory); err != nil {
 		return err
 	}
 	readBefore, err := b.sumDiskReadBytes()
@@ -164,7 +164,7 @@ func (b *benchmark) measureRestart(ctx context.Context, measured *RoundResult) e
 	var start time.Time
 	err := b.network.RestartNodes(restarted, func() error {
 		defer func() { start = time.Now() }()
-		return host.EvictFiles(b.options.Testbed.Directory)
+		return pagecache.EvictFiles(b.options.Testbed.Directory)
 	})
 	if err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/test/bench/host"
 )
 
 // MeasureOptions configures Measure. IsCold evicts the stores from the page cache before each step.
@@ -56,7 +56,7 @@ func Measure(ctx context.Context, directory string, options MeasureOptions) (res
 		if !options.IsCold {
 			return nil
 		}
-		return host.EvictFiles(path)
+		return pagecache.EvictFiles(path)
 	}
 
 	if err := evict(senderPath); err != nil {

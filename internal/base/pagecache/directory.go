@@ -1,15 +1,13 @@
-package host
+package pagecache
 
 import (
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/salvora/blocklace/internal/base/pagecache"
 )
 
-// EvictFiles calls pagecache.Evict for all files below directory. It ignores files that a
+// EvictFiles calls Evict for all files below directory. It ignores files that a
 // running process removes meanwhile.
 func EvictFiles(directory string) error {
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -28,5 +26,5 @@ func evictFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(pagecache.Evict(file.Fd(), 0, 0), file.Close())
+	return errors.Join(Evict(file.Fd(), 0, 0), file.Close())
 }
