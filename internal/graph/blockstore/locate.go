@@ -248,6 +248,9 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			)
 			return err
 		})
+		if errors.Is(err, ErrArchiveUnavailable) && v.checkMainBlock(id) == nil {
+			break // The index awaits the archive, but a block is on one branch only.
+		}
 		if err != nil || found.id == id {
 			return found.branch, location{number, found.extent, loadedAt, id.Creator, id.Sequence}, err
 		}

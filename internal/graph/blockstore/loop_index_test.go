@@ -140,8 +140,10 @@ func TestLoopSparesTheArchiveWithoutTheIndexOfItsLastSegment(t *testing.T) {
 	s.repeatOnLoop(func() error { return s.Committed().WithArchiveBudget().checkMainBlock(first) })
 }
 
-func TestLostIndexDuringAnOutageOfTheArchiveFailsOnlyReadsOfArchivedRecords(t *testing.T) {
-	m, fileSystem := newModelWithForks(20, 400, false), simdisk.New(0).FS()
+// openWithLostIndex returns a store with all of m, whose archive is away and whose last archived segment has no index.
+// A neighbor supplies the hashes that it misses.
+func openWithLostIndex(t *testing.T, m *model) *loopStore {
+	fileSystem := simdisk.New(0).FS()
 	written, options := openHalfFilledStore(t, m, fileSystem)
 	archiveAll(written)
 	half := len(m.groups) / 2
@@ -163,9 +165,47 @@ func TestLostIndexDuringAnOutageOfTheArchiveFailsOnlyReadsOfArchivedRecords(t *t
 		_, _, err := s.FillHashGap(gap, must(neighbor.Committed().ReadChain(gap, 1000, 1<<20)))
 		requireNoError(t, err)
 	})
+	return s
+}
+
+func TestLostIndexDuringAnOutageOfTheArchiveFailsOnlyReadsOfArchivedRecords(t *testing.T) {
+	m := newModelWithForks(20, 400, false)
+	s, half := openWithLostIndex(t, m), len(m.groups)/2
 	for _, group := range slices.Backward(m.groups) {
 		s.repeatOnLoop(func() error { return s.Committed().WithArchiveBudget().checkMainBlock(group[0].LastID()) })
 	}
 	frontier := m.getFrontier(half)
 	m.requireScan(t, must(s.Durable().Scan(frontier)), frontier, half, len(m.groups))
+}
+
+// requireFoundWithLostIndex looks up the last block of each range that is on a main branch, or of each other one.
+func requireFoundWithLostIndex(t *testing.T, isOnMain bool) {
+	m := newModel(20, 400)
+	s, intact := openWithLostIndex(t, m), openStore(t, simdisk.New(0).FS(), 0)
+	requireNoError(t, m.appendGroups(intact, 0, len(m.groups)))
+	for _, hashed := range slices.Concat(m.groups...) {
+		expected := must(intact.Committed().findBranch(hashed.LastID()))
+		if (expected == mainBranch) != isOnMain {
+			continue
+		}
+		var number uint32
+		s.repeatOnLoop(func() (err error) {
+			number, err = s.Committed().WithArchiveBudget().findBranch(hashed.LastID())
+			return err
+		})
+		if number != expected {
+			t.Fatalf("block %s is on branch %d, expected %d", hashed.LastID(), number, expected)
+		}
+	}
+}
+
+func TestLostIndexDuringAnOutageOfTheArchiveHidesNoMainBlockOfAForkedCreator(t *testing.T) {
+	requireFoundWithLostIndex(t, true)
+}
+
+func TestLostIndexDuringAnOutageOfTheArchiveHidesNoForkBlock(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	requireFoundWithLostIndex(t, false)
 }
