@@ -1,8 +1,8 @@
 # 470: a full follower lagged with its erasures under large appends
 
 - **Found by** a model that acted as a tester, on real processes.
-- **How it showed.** One follower's disk was full, the other's fsync took 1.1 s, and the organization appended 2.5 to 5 MB/s. The
-  full node erased after 8 to 26 s, later the longer the load lasted, and its `GetContent` was `unavailable`.
+- **How it showed.** One follower's disk was full, the other's fsync took 1.1 s, and the organization appended 1.5 MB/s. After 50 s of
+  that, the full node took 27 s to erase, and it had served 2 of 46 content reads. With the fix: 1 s, and 48 of 48.
 - **Cause.** The leader answered each query about erasures after a barrier, with one page of 2 MiB of its log. The log grew by
   more than that during a barrier, so no answer was complete.
 - **Fix.** An answer covers up to 32 pages, in steps of the loop, and is complete once it reaches the index of its barrier. The
