@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -25,6 +26,9 @@ import (
 
 const accessLogDirectory = datadir.API + "/access"
 
+// graphTimeout bounds the wait for the blocks of a sibling.
+const graphTimeout = 3 * time.Second
+
 // Source is a running node.
 type Source struct {
 	Core          *core.Core
@@ -36,12 +40,17 @@ type Source struct {
 // Write streams an archive of the node's data to w. The own chain comes first,
 // so the graph and the roster updates that follow are no older than it.
 func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) error {
-	// No peer could return the graph, and neither a retired key nor a barred member signs the own blocks again.
-	isBarred := s.Core.Replica.IsBarred(s.Self.Member)
-	includesGraph = includesGraph || len(s.Core.Replica.ListPeers()) == 0 || isBarred
 	ownChain, err := s.startOwnChainBackup(ctx)
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
+	}
+	// No peer could return the graph, and neither a retired key nor a barred member signs the own blocks again.
+	isBarred := s.Core.Replica.IsBarred(s.Self.Member)
+	if isBarred || len(s.Core.Replica.ListPeers()) == 0 {
+		includesGraph = true
+		if err := s.awaitWholeGraph(ctx); err != nil {
+			return err
+		}
 	}
 	// A restore without the graph has left it empty for good.
 	lacksGraph := isBarred && s.Core.Store.Durable().Head(s.Self.Member).Sequence == 0 &&
@@ -73,6 +82,16 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 		}
 	}
 	return archive.close()
+}
+
+// awaitWholeGraph waits until the node holds every block that its organization has shown.
+func (s Source) awaitWholeGraph(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, graphTimeout)
+	defer cancel()
+	if err := s.Core.Replica.AwaitSiblingFrontier(ctx, func(block.MemberID) bool { return true }); err != nil {
+		return fmt.Errorf("the backup needs the whole graph, which no peer would return; wait, or use another node: %w", err)
+	}
+	return nil
 }
 
 func (s Source) startOwnChainBackup(ctx context.Context) (*sequencer.Backup, error) {
