@@ -119,6 +119,9 @@ func (s Source) copyFiles(archive *archiveWriter, pattern string) error {
 		if strings.HasPrefix(path.Base(name), ".") {
 			continue // An operating system or a file server has put it there.
 		}
+		if info, err := os.Stat(filepath.Join(s.DataDirectory, name)); err == nil && !info.Mode().IsRegular() {
+			continue // A log shipper has its directory there, or a volume its lost+found.
+		}
 		data, err := durable.ReadFile(s.FS, filepath.Join(s.DataDirectory, name))
 		if errors.Is(err, fs.ErrNotExist) && !slices.Contains(names, name+accesslog.CompressedSuffix) {
 			name += accesslog.CompressedSuffix

@@ -33,3 +33,17 @@ func TestBackupHasASegmentThatIsCompressedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupSkipsADirectoryBesideTheAccessLog(t *testing.T) {
+	const name = accessLogDirectory + "/access-00000002.jsonl"
+	source := Source{DataDirectory: t.TempDir(), FS: vfs.Default}
+	path := filepath.Join(source.DataDirectory, name)
+	if os.MkdirAll(filepath.Join(filepath.Dir(path), "shipped"), 0o700) != nil || os.WriteFile(path, nil, 0o600) != nil {
+		t.Fatal("cannot write the segment")
+	}
+	var buffer bytes.Buffer
+	err := source.copyFiles(testnetwork.Must(newArchiveWriter(&buffer, Manifest{})), accessLogDirectory+"/*")
+	if err != nil || !bytes.Contains(buffer.Bytes(), []byte(name)) {
+		t.Errorf("copyFiles gave the error %v, expected an archive with %s", err, name)
+	}
+}
