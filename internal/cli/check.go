@@ -48,7 +48,10 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		defer unlock()
 		archive := node.LocateArchive(&settings.Graph, setup.Self)
 		// The page cache would hide damage of the device. The check reports a file that it cannot read.
-		_, _ = pagecache.EvictFiles(directory), pagecache.EvictFiles(archive)
+		_ = pagecache.EvictFiles(directory)
+		if archive != "" {
+			_ = pagecache.EvictFiles(archive)
+		}
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
 			ArchiveDirectory: archive,

@@ -10,6 +10,10 @@ import (
 // EvictFiles calls Evict for all files below directory. It ignores files that a
 // running process removes meanwhile.
 func EvictFiles(directory string) error {
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return err
+	}
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			err = evictFile(path)

@@ -83,8 +83,8 @@ func (r *Reserve) growWithData() {
 		return
 	}
 	var dataBytes uint64
-	// A file that disappears meanwhile only makes the estimate smaller.
-	_ = filepath.Walk(r.directory, func(_ string, info fs.FileInfo, err error) error {
+	// A file that disappears meanwhile only makes the estimate smaller. The slash follows a symbolic link.
+	_ = filepath.Walk(r.directory+"/", func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && !IsReserveName(info.Name()) {
 			dataBytes += uint64(info.Size())
 		}

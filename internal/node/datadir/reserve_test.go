@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,5 +74,16 @@ func TestStartReserveServesSeveralStartsAndReturnsWithTheSpace(t *testing.T) {
 		if info.Size() != step.expectedBytes {
 			t.Fatalf("step %d: the file has %d bytes, expected %d", i, info.Size(), step.expectedBytes)
 		}
+	}
+}
+
+func TestReserveGrowsWithTheDataBehindASymbolicLink(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "link")
+	err := errors.Join(
+		os.Symlink(t.TempDir(), directory), os.WriteFile(filepath.Join(directory, "data"), make([]byte, 5<<20), 0o600),
+	)
+	measured, updateErr := NewReserve(directory, func() (uint64, uint64, error) { return 1 << 30, 1 << 40, nil }).Update()
+	if err = errors.Join(err, updateErr); err != nil || measured.ReserveBytes != 16<<20 {
+		t.Errorf("the reserve has %d bytes, expected 16 MiB; the error is %v", measured.ReserveBytes, err)
 	}
 }
