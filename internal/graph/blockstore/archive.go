@@ -23,7 +23,8 @@ var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 // archived record needs the archive. It holds no lock while it uses the archive. Calls must not overlap.
 func (s *Store) Archive() (hasCopied bool, err error) { return s.archiveNext(archiveAfterHolds) }
 
-// ArchiveDespiteHolds is Archive for a disk that is nearly full. It ignores each ArchiveHold.
+// ArchiveDespiteHolds is Archive for a disk that is nearly full. It ignores each ArchiveHold, and does not wait
+// for Unpack, which needs space: it moves a local pack as its log.
 func (s *Store) ArchiveDespiteHolds() (hasCopied bool, err error) {
 	return s.archiveNext(archiveAtOnce)
 }
@@ -43,7 +44,7 @@ const (
 )
 
 func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
-	if s.files.archiveDirectory == "" || len(s.packed) > 0 {
+	if s.files.archiveDirectory == "" || len(s.packed) > 0 && mode == archiveAfterHolds {
 		return false, nil
 	}
 	if err := s.Err(); err != nil {
@@ -57,7 +58,7 @@ func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
 		activeNumber, isHeld := s.recent[len(s.recent)-1].number, mode == archiveAfterHolds && s.isHeld(number)
 		s.mu.RUnlock()
 		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) ||
-			s.files.isLocal(fileID{number, logFile}) && (isHeld || mode == archiveIfAbsent && s.files.mayBeArchived(number)) {
+			s.files.hasLocalLog(number) && (isHeld || mode == archiveIfAbsent && s.files.mayBeArchived(number)) {
 			break
 		}
 		if hasCopied, err = s.archiveSegment(number, loadedAt); err != nil {
@@ -80,7 +81,7 @@ func (s *Store) ArchiveErr() error {
 func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, err error) {
 	f, logID, indexID := s.files, fileID{number, logFile}, fileID{number, indexFile}
 	// No repair is possible without the manifest, and the scrub can take days to reach a segment.
-	if !f.isLocal(logID) && !f.isLocal(fileID{number, manifestFile}) && !slices.Contains(s.Damage(), number) {
+	if !f.hasLocalLog(number) && !f.isLocal(fileID{number, manifestFile}) && !slices.Contains(s.Damage(), number) {
 		if _, err := s.scrubMetadata(number, true); err != nil && !errors.Is(err, ErrCorrupt) {
 			return false, err
 		}
@@ -88,7 +89,7 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 			return true, nil
 		}
 	}
-	if hasCopied = f.isLocal(logID); hasCopied {
+	if hasCopied = f.hasLocalLog(number); hasCopied {
 		err = f.copyToArchive(logID, indexID)
 	} else if !f.isLocal(indexID) { // format 2 kept no local copy
 		if err = s.copyArchivedIndex(number); err == nil && f.isLocal(indexID) {
@@ -104,8 +105,7 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 	f.lastArchivable.Store(max(number, f.lastArchivable.Load()))
 	f.lastArchived.Store(max(number, f.lastArchived.Load()))
 	if hasCopied {
-		defer f.dropHandle(logID) // an open handle would keep the space allocated
-		if err := f.fs.Remove(f.getPath(logID)); err != nil {
+		if err := f.removeLocalLog(number); err != nil {
 			return false, err
 		}
 	}
@@ -118,9 +118,30 @@ func (f *fileSet) isLocal(id fileID) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+func (f *fileSet) hasLocalLog(number uint32) bool {
+	return f.isLocal(fileID{number, logFile}) || f.isLocal(fileID{number, packFile})
+}
+
+// removeLocalLog removes a pack durably first, since it may be older than the log that hides it.
+func (f *fileSet) removeLocalLog(number uint32) error {
+	logID, packID := fileID{number, logFile}, fileID{number, packFile}
+	defer f.dropHandle(logID) // an open handle would keep the space allocated
+	if f.isLocal(packID) {
+		if err := f.fs.Remove(f.getPath(packID)); err != nil {
+			return err
+		}
+		if err := f.syncDirectory(); err != nil || !f.isLocal(logID) {
+			return err
+		}
+	}
+	return f.fs.Remove(f.getPath(logID))
+}
+
 func (f *fileSet) mayBeArchived(number uint32) bool {
-	_, err := f.fs.Stat(filepath.Join(f.archiveDirectory, fileID{number, logFile}.String()))
-	return !errors.Is(err, fs.ErrNotExist)
+	return slices.ContainsFunc([]fileKind{logFile, packFile}, func(kind fileKind) bool {
+		_, err := f.fs.Stat(filepath.Join(f.archiveDirectory, fileID{number, kind}.String()))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 func (f *fileSet) copyToArchive(ids ...fileID) error {

@@ -105,3 +105,36 @@ func TestDamagedPackIsReportedAndRepaired(t *testing.T) {
 		}
 	}
 }
+
+// A nearly full disk has no room for Unpack.
+func TestFullStoreArchivesItsSegmentsBeforeItsPacksAreUnpacked(t *testing.T) {
+	m, files := readPackedStore()
+	options := newOptions(files.restore(t), corruptionSegmentBytes)
+	options.ArchiveDirectory = "archive"
+	requireNoError(t, options.FS.MkdirAll("archive", 0o750))
+	store := must(Open(options)) // It marks the archive as created.
+	requireNoError(t, store.Close())
+	for _, name := range []string{"00000001.index", "00000001.pack"} {
+		requireNoError(t, options.FS.Rename(filepath.Join(testDirectory, name), filepath.Join("archive", name)))
+	}
+	store = must(Open(options))
+	expected := listStoredTimes(t, store.Durable())
+	for must(store.ArchiveDespiteHolds()) {
+		m.requireAllBlocks(t, store.Durable())
+	}
+	local := takeSnapshot(options.FS).listNames()
+	logs := slices.DeleteFunc(slices.Clone(local), func(name string) bool { return filepath.Ext(name) != ".log" })
+	if slices.ContainsFunc(local, isPackName) || len(logs) > 1 {
+		t.Errorf("the local files are %v, expected no pack and only the active log", local)
+	}
+	for range 2 {
+		requireNoError(t, store.Close())
+		store = must(Open(options))
+		requireNoError(t, store.Scrub(math.MaxInt64))
+		if !maps.Equal(listStoredTimes(t, store.Durable()), expected) || len(store.Damage()) > 0 {
+			t.Errorf("the store has other blocks or times, or damage %v", store.Damage())
+		}
+		unpackAll(store)
+	}
+	requireNoError(t, store.Close())
+}
