@@ -10,7 +10,7 @@
   A node that is low on space limits the other search too, but only while no linked sibling has space. Otherwise it answers
   `unavailable` once it has fallen behind, and the client asks that sibling.
 - **Test.** apiserver `TestFullNodeSkipsTheSearchForAnswersOnlyWithoutASiblingWithSpace`, `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
-  `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, endtoend `TestAnsweredRecordWithoutTermsIsErasableOnceClosed`, and the tester's script on real processes.
+  `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, endtoend `TestAnsweredRecordWithOrWithoutTermsIsErasableOnceClosed`, and the tester's script on real processes.
 - **Failed attempts.** The first prototype decoded a page per key and started again at each retry: 23 s for that batch, against a
   limit of 5 s. A replicated mark for disclosed records was rejected: each disclosure and export would become a write, a restore
   would lose marks, and an application that discloses all its records would still need this search.

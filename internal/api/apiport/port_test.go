@@ -186,13 +186,14 @@ func TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop(t *testing.T) {
 	t.Parallel()
 	const windowBytes = 64 << 10
 	for name, test := range map[string]struct {
-		class                                      admission.Class
-		isStopping, isEvicted, isExpectedToBeReset bool
+		class                                              admission.Class
+		isJSON, isStopping, isEvicted, isExpectedToBeReset bool
 	}{
-		"end of an append":   {class: admission.Urgent},
-		"stop of a watch":    {class: admission.ReadStream, isStopping: true},
-		"end of a read":      {class: admission.Unary, isExpectedToBeReset: true},
-		"eviction of a read": {class: admission.Unary, isEvicted: true, isExpectedToBeReset: true},
+		"end of an append":     {class: admission.Urgent},
+		"end of a JSON append": {class: admission.Urgent, isJSON: true},
+		"stop of a watch":      {class: admission.ReadStream, isStopping: true},
+		"end of a read":        {class: admission.Unary, isExpectedToBeReset: true},
+		"eviction of a read":   {class: admission.Unary, isEvicted: true, isExpectedToBeReset: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -215,6 +216,9 @@ func TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop(t *testing.T) {
 			transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes}
 			request := testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
 			request.Header.Set("Content-Type", "application/grpc")
+			if test.isJSON {
+				request.Header.Set("Content-Type", "application/json")
+			}
 			response, err := caller.Do(request)
 			if err != nil {
 				t.Fatal(err)

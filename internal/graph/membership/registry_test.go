@@ -167,6 +167,12 @@ func TestOutvotedConfigurationIsReportedUntilItIsRemoved(t *testing.T) {
 }
 
 func TestStartSpreadsNoConfiguredReplacementThatVoidsAnAmendment(t *testing.T) {
+	for name, hasMoved := range map[string]bool{"alone": false, "beside an update of the endpoints": true} {
+		t.Run(name, func(t *testing.T) { checkConfiguredReplacement(t, hasMoved) })
+	}
+}
+
+func checkConfiguredReplacement(t *testing.T, hasMoved bool) {
 	sign := func(change roster.Change, signerIndexes ...int) []byte {
 		amendment := testnetwork.Must(consortium.Roster.Propose(change))
 		for _, index := range signerIndexes {
@@ -180,10 +186,12 @@ func TestStartSpreadsNoConfiguredReplacementThatVoidsAnAmendment(t *testing.T) {
 	admission := roster.Change{Admit: &roster.Admission{Member: consortium.NewApplicant(5).Description}}
 	registry, completeWrites := openRegistry(t)
 	options := registry.options
-	// An update of the endpoints under the old key does not build on the replacement.
-	endpoints := roster.RootState{Member: state.Member, Endpoints: []string{"a:1", "b:1", "c:1"}}
-	move := sign(roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: endpoints}}, 2)
-	options.Genesis = testnetwork.Must(consortium.Roster.PinAll([][]byte{move, replacement}))
+	var configured [][]byte
+	if hasMoved { // An update of the endpoints under the old key does not build on the replacement.
+		endpoints := roster.RootState{Member: state.Member, Endpoints: []string{"a:1", "b:1", "c:1"}}
+		configured = append(configured, sign(roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: endpoints}}, 2))
+	}
+	options.Genesis = testnetwork.Must(consortium.Roster.PinAll(append(configured, replacement)))
 	// The second copy has a spare signature.
 	for _, signerIndexes := range [][]int{{0, 1, 2}, {0, 1, 3}} {
 		testnetwork.Must(0, registry.Add(makeDocument(sign(admission, signerIndexes...))))

@@ -122,29 +122,34 @@ func TestNodeDoesNotWaitForLaggingSiblings(t *testing.T) {
 func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
 	testtool.SkipIfShort(t)
 	t.Parallel()
-	m := newMesh(t, 3, 1)
-	m.isolate(0)
-	for range 1200 {
-		m.publish(1, 250)
-		m.RunFor(5 * time.Millisecond)
+	for name, entryIndex := range map[string]int{"the node fetches": 0, "a slow sibling fetches": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 3, 1)
+			m.isolate(0)
+			for range 1200 {
+				m.publish(1, 250)
+				m.RunFor(5 * time.Millisecond)
+			}
+			// The siblings of the organization's first node verify the backlog slowly.
+			m.getNode(0, 1).loop.MaxJobDelay = 2 * time.Second
+			m.getNode(0, 2).loop.MaxJobDelay = 2 * time.Second
+			first, entry := m.getNode(0, 0), m.getNode(0, entryIndex)
+			// Otherwise the order in which the links reconnect would decide which node fetches.
+			m.links.Partition(func(from, to network.Peer) bool {
+				isSibling := func(peer network.Peer) bool { return peer.Member == entry.peer.Member && peer != entry.peer }
+				return from.Member != to.Member && (isSibling(from) || isSibling(to))
+			})
+			isSuspended := m.RunUntil(8*time.Second, func() bool {
+				if entry.fetcher.IsFetchingBacklog() {
+					m.links.Heal()
+				}
+				return first.table.IsLiveSuspended()
+			})
+			if isSuspended {
+				t.Error("the first node has suspended its subscriptions")
+			}
+			m.expectExposed(time.Second, []*node{first}, m.chains[1].Head())
+		})
 	}
-	// The organization's first node fetches the backlog at once, and its siblings verify it slowly.
-	m.getNode(0, 1).loop.MaxJobDelay = 2 * time.Second
-	m.getNode(0, 2).loop.MaxJobDelay = 2 * time.Second
-	first := m.getNode(0, 0)
-	// Otherwise the order in which the links reconnect would decide which node fetches.
-	m.links.Partition(func(from, to network.Peer) bool {
-		isSibling := func(peer network.Peer) bool { return peer.Member == first.peer.Member && peer != first.peer }
-		return from.Member != to.Member && (isSibling(from) || isSibling(to))
-	})
-	isSuspended := m.RunUntil(8*time.Second, func() bool {
-		if first.fetcher.IsFetchingBacklog() {
-			m.links.Heal()
-		}
-		return first.table.IsLiveSuspended()
-	})
-	if isSuspended {
-		t.Error("the first node has suspended its subscriptions")
-	}
-	m.expectExposed(time.Second, []*node{first}, m.chains[1].Head())
 }

@@ -346,7 +346,7 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		"progress":      2*appendCount + appendCount/2, // one to each follower
 		"applied state": 2*appendCount + appendCount/2, // the comparison that precedes the signature
 	}
-	frameCount := 0
+	frameCount, comparisonFrameCount := 0, 0
 	for seed := range uint64(seedCount) {
 		c := newCluster(t, seed)
 		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 }
@@ -366,6 +366,7 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 					seed, appendCount, count, kind, maxFrameCounts[kind])
 			}
 		}
+		comparisonFrameCount += frameCounts["applied state"]
 		runFrameCount := c.frameCount - earlierFrameCount
 		if frameCount += runFrameCount; runFrameCount > 10*appendCount {
 			t.Fatalf("seed %d: %d appends took %d frames", seed, appendCount, runFrameCount)
@@ -378,6 +379,10 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 	// the exchange of applied states, which often shares their frames.
 	if frameCount > 9*appendCount*seedCount {
 		t.Fatalf("%d appends took %d frames", appendCount*seedCount, frameCount)
+	}
+	if count := frameCount - comparisonFrameCount; count > 7*appendCount*seedCount {
+		t.Fatalf("%d appends took %d frames besides those of applied states, expected at most 7 each",
+			appendCount*seedCount, count)
 	}
 }
 

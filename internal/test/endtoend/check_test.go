@@ -45,6 +45,10 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 			t.Errorf("erase counts %+v, expected %d of 1 record as erased", erased, expectedCount)
 		}
 	}
+	if _, stderr, err := tryLace(t, "--profile", o.Profile, "erase", id); err != nil ||
+		!strings.Contains(stderr, "an attempt of this command whose response was lost") {
+		t.Errorf("a repeated erasure prints %q with error %v, expected a note about a lost response", stderr, err)
+	}
 	o.waitForBlock(t, id)
 	leaderIndex := o.findLeader()
 	node := o.Nodes[leaderIndex]

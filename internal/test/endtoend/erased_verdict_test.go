@@ -71,17 +71,22 @@ func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
 	requireLaceFails(t, "is final", "--profile", d.party.Profile, "approve", path)
 }
 
-func TestAnsweredRecordWithoutTermsIsErasableOnceClosed(t *testing.T) {
+func TestAnsweredRecordWithOrWithoutTermsIsErasableOnceClosed(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 2)
 	startAll(organizations...)
-	d := decisionTest{t, organizations[0], organizations[1]}
-	id := d.run(d.proposer, "append", writeTemporaryFile(t, "payload", "100"))
-	d.run(d.party, "approve", writeTemporaryFile(t, "disclosure.json", d.run(d.proposer, "disclose", id)))
-	d.run(d.proposer, "verdicts", id, "--wait-for", d.party.Name)
-	requireLaceFails(t, "commit or cancel it", "--profile", d.proposer.Profile, "erase", id)
-	d.run(d.proposer, "cancel", id)
-	d.expectText(d.run(d.proposer, "erase", id), "erased: 1")
+	path := writeTemporaryFile(t, "payload", "100")
+	for name, flags := range map[string][]string{"with terms": {"--terms", path}, "without terms": nil} {
+		t.Run(name, func(t *testing.T) {
+			d := decisionTest{t, organizations[0], organizations[1]}
+			id := d.run(d.proposer, append([]string{"append", path}, flags...)...)
+			d.run(d.party, "approve", writeTemporaryFile(t, "disclosure.json", d.run(d.proposer, "disclose", id)))
+			d.run(d.proposer, "verdicts", id, "--wait-for", d.party.Name)
+			requireLaceFails(t, "commit or cancel it", "--profile", d.proposer.Profile, "erase", id)
+			d.run(d.proposer, "cancel", id)
+			d.expectText(d.run(d.proposer, "erase", id), "erased: 1")
+		})
+	}
 }
 
 func TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure(t *testing.T) {
