@@ -1,4 +1,4 @@
-# A restart on a full disk fetched a backlog into the reserve
+# 122 and 130: a restart on a full disk fetched a backlog into the reserve
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** A node that had released its reserve was restarted. It stored the backlog until no byte was free, and then

@@ -1,4 +1,4 @@
-# An unreadable sector was never repaired, and stopped the scrub
+# 126 and 120: an unreadable sector was never repaired, and stopped the scrub
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** With one sector of a segment failing with `EIO`, lists stayed `unavailable`, nothing was reported, and the

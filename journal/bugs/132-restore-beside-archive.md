@@ -1,4 +1,4 @@
-# A restore beside an intact archive was taken for corruption
+# 132 and 133: a restore beside an intact archive was taken for corruption
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** The node reported a storage failure, deleted the later archived segments and fetched them again. A node that

@@ -9,6 +9,6 @@ keys, so after the next upgrade a watch reported one commit twice.
 
 **Fix.** `own/log.state` has version 3, which every earlier release refuses. A node writes it at its first start, and into backups.
 
-**Test.** raftlog's test of the state file.
+**Test.** raftlog `TestVoteSurvivesAndForeignStateIsRefused`.
 
 **Cost.** No earlier release opens a directory or a backup of this one.

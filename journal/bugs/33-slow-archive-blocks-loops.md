@@ -1,4 +1,4 @@
-# A slow archive blocked the event loops
+# 33 and 129: a slow archive blocked the event loops
 
 - **Found by** the models that develop the project, and for the replay and the sequencer's loop (129) a model that acted as a
   tester, on real processes.

@@ -1,0 +1,20 @@
+# Loosened tests
+
+Several tests were loosened after a failing run or with a new rule. Models that had written none of them judged each change against the
+test's first form. These were restored: clock steps of 300 days in both directions, every secret of a record in a backup, the
+holders of a reference, the recorded traces, and restores beside a stopped or later admitted peer.
+
+## What stays looser
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| sequencer `TestForwardedAppendCostsOneSyncPerNodeAndFewFrames` | 7.5 frames per append, in one seed | 9 on average over 64 seeds and 10 in each. Without the frames of applied states, 7 on average | The [comparison before a signature](applied-state.md) adds two frames. The others average 6.64 (at most 7.71), and averaged 6.48 (at most 7.08) before it |
+| simulator `TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences` | No charge for references to a flood | Half a base for all honest members together, and still none for tips | A reference [is sponsored](allowances.md) by design. 14 of 16 seeds charge something, at most 0.24 of a base |
+| replica `TestSiblingsTakeABacklogWhileItStillArrives` | A backlog of 10 s | 25 s | Three fetches overlap only if the first lasts. `TestBacklogEntersThroughAFollowerThatServesBothSiblings` keeps the 10 s |
+| The simulator's restores | Also when only a replaced machine held the last blocks | The same, but only if two nodes of an honest peer hold all that has left the member | That skips 28 of 140 restores in 400 seeds. Accepting one node added none; `TestRestoreWaitsForTheOnlyNodeWithItsLastBlock` has that case |
+| The race step of CI | All seeds and offsets | `-short` | `go test ./...` keeps them all |
+
+## Tests that passed without their fix
+
+Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have
+assertions: the API's call of the search for answers to a record with terms (167), and the note that `lace erase` prints (373).
