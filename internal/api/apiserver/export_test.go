@@ -37,8 +37,9 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 		return
 	}
 	// The chain keeps no decision, so their lookups and their tracker see an empty one.
+	// The tracker runs while a test appends to records, so its filters must match before the last comparison.
 	if filter.IdempotencyKey != "" || filter.Limit == decisions.MaxReadRecords ||
-		filter.FirstSequence > uint64(len(s.records)) {
+		filter.FirstSequence == block.MaxSequence || filter.FirstSequence > uint64(len(s.records)) {
 		if run := s.beforeDecisionRead.Load(); run != nil {
 			(*run)()
 		}

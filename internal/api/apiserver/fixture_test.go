@@ -168,7 +168,7 @@ type fakeSequencer struct {
 	readError error
 	// afterRead runs once ReadContent has delivered its record.
 	afterRead  func()
-	isReadOnly bool
+	isReadOnly atomic.Bool
 
 	hasSiblingWithSpace atomic.Bool
 	// erasureCount counts the calls of EraseRecords.
@@ -177,7 +177,7 @@ type fakeSequencer struct {
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
 func (s *fakeSequencer) Status() sequencer.Status {
-	return sequencer.Status{IsReadOnly: s.isReadOnly, HasSiblingWithSpace: s.hasSiblingWithSpace.Load()}
+	return sequencer.Status{IsReadOnly: s.isReadOnly.Load(), HasSiblingWithSpace: s.hasSiblingWithSpace.Load()}
 }
 
 func (s *fakeSequencer) ReadHead(done func(block.ID, error)) {

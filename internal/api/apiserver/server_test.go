@@ -52,7 +52,7 @@ func TestBinaryUnaryResponseStatesItsLength(t *testing.T) {
 
 func TestBarredNodeIsReadyOnlyWithItsSiblingsBlocks(t *testing.T) {
 	f := newFixture(t)
-	f.sequencer.isReadOnly = true
+	f.sequencer.isReadOnly.Store(true)
 	for _, isRecovering := range []bool{true, false} {
 		f.replica.isRecovering.Store(isRecovering)
 		if status := testnetwork.Must(
