@@ -23,6 +23,9 @@ type link struct {
 	socket       *socket
 	tls          *tls.Conn
 
+	// ownCertificate is the one that this node has presented.
+	ownCertificate *tls.Certificate
+
 	ctx      context.Context // ends when the link closes; the cause is the reason
 	cancel   context.CancelCauseFunc
 	finished chan struct{} // closed after HandleClose
@@ -46,7 +49,9 @@ func newLink(h *handshake, socket *socket) *link {
 		openedAt:  time.Now(),
 		socket:    socket,
 		tls:       h.tls,
-		finished:  make(chan struct{}),
+
+		ownCertificate: h.certificate,
+		finished:       make(chan struct{}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.receiver.hasSpace = make(chan struct{}, 1)

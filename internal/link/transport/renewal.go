@@ -73,7 +73,9 @@ func (t *Transport) reopenStaleLink() {
 			return
 		}
 		state.certificate = current
-		state.staleLinks = t.listLinks()
+		state.staleLinks = slices.DeleteFunc(t.listLinks(), func(l *link) bool {
+			return isSameCertificate(l.ownCertificate, current)
+		})
 		// Those that carry content come first.
 		slices.SortFunc(state.staleLinks, func(first, second *link) int {
 			return slices.Index(listedChannels, first.channel) - slices.Index(listedChannels, second.channel)

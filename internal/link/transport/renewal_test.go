@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -67,6 +68,19 @@ func TestRenewalReopensTheLinkAndFencesTheOldCertificate(t *testing.T) {
 	}
 	if tryDial(t, p.dialer.options.Self, p.dialerLink.endpoint, p.acceptor.getAddress()) == nil {
 		t.Error("the holder of an earlier certificate has opened a link")
+	}
+	p.checkDelivery(t)
+}
+
+func TestRenewalKeepsALinkThatHasTheNewCertificate(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.dialer.renewCertificate(t, time.Now().Add(time.Hour))
+	p.dialerLink.Close(errRenewed)
+	_ = p.dialer.mesh.awaitClose()
+	p.awaitLinks(t)
+	p.dialer.reopenStaleLink()
+	if err := context.Cause(p.dialerLink.ctx); err != nil {
+		t.Fatalf("the link is closed with %v, expected it to stay open", err)
 	}
 	p.checkDelivery(t)
 }
