@@ -21,6 +21,9 @@ func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
+	if err := s.awaitMissingUpdate(ctx, s.Replica.Roster().CheckSubmission(request.GetUpdate())); err != nil {
+		return nil, err
+	}
 	if err := s.waitUntilSubmittable(ctx, request.GetUpdate()); err != nil {
 		return nil, err
 	}
@@ -35,6 +38,17 @@ func (s *adminService) SubmitUpdate(
 			"update is in effect at node %d, but on no second disk yet: %s", s.Self.NodeIndex, s.translateError(err).Message())
 	}
 	return &lacev1.SubmitUpdateResponse{}, nil
+}
+
+// awaitMissingUpdate takes a sibling's roster updates if refusal, the node's own result for a request, is that it lacks one.
+func (s *adminService) awaitMissingUpdate(ctx context.Context, refusal error) error {
+	if !errors.Is(refusal, roster.ErrMissingDependency) {
+		return nil
+	}
+	if err := s.awaitCurrentMarks(ctx); err != nil {
+		return connect.Errorf(connect.CodeUnavailable, "%v: %s", refusal, s.translateError(err).Message())
+	}
+	return nil
 }
 
 // waitUntilSubmittable lets an amendment wait for the node's vote for the previous one.
@@ -163,6 +177,9 @@ func (s *adminService) RotateSigningKey(
 	}
 	if len(rest) > 0 {
 		return nil, newInvalidArgument("credential: %d bytes follow its end", len(rest))
+	}
+	if err := s.awaitMissingUpdate(ctx, s.Replica.Roster().VerifyCredential(&credential)); err != nil {
+		return nil, err
 	}
 	if err := s.logEssentialAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
 		return nil, err

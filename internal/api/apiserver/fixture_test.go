@@ -169,6 +169,8 @@ type fakeSequencer struct {
 	// afterRead runs once ReadContent has delivered its record.
 	afterRead  func()
 	isReadOnly atomic.Bool
+	// getRoster verifies the credential of RotateKey.
+	getRoster func() *roster.Roster
 
 	hasSiblingWithSpace atomic.Bool
 	// erasureCount counts the calls of EraseRecords.
