@@ -226,6 +226,48 @@ func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 	}
 }
 
+func TestPassedChangeWithAVoidAuthorityConfirmsNothingThatItRatifies(t *testing.T) {
+	genesis := consortium.Roster
+	first := signAs(genesis, newRevocation(4), 0, 1, 2)
+	second := signAs(applyAll(genesis, first), newRevocation(3), 0, 1, 2)
+	revocation, forged := forgeRevocation()
+	supplied := must(genesis.PinAll(append(forged, first, second)))
+	passed := must(supplied.Propose(newGovernorChange(0, 1, 2)))
+	passed.ChangeGovernors.Ratified = []block.Hash{revocation.Hash()}
+	proposal := must(settle(genesis, first, second).Propose(newReplacement(2)))
+	proposal.ChangeGovernors.Ratified = []block.Hash{revocation.Hash()}
+	expectUnconfirmed(t, must(supplied.PinAll([][]byte{signProposal(passed, 0, 1, 2)})), proposal, revocation)
+}
+
+func TestPassedAmendmentConfirmsNoneOfItsRemovals(t *testing.T) {
+	base := applyAll(consortium.Roster, signAs(consortium.Roster, newAdmission(5), 0, 1, 2))
+	base = settle(base, signAs(base, newGovernorChange(0, 1, 2, 3, 4), 0, 1, 2))
+	first := signAs(base, newRevocation(4), 0, 1, 2)
+	second := signAs(settle(base, first), newRevocation(3), 0, 1, 2)
+	genuine := settle(settle(base, first), second)
+
+	// Governor 2 revokes a member without a seat, with the keys of members 3 and 4.
+	change := roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: consortium.NewApplicant(5).ID}}}
+	revocation := must(base.Propose(change))
+	forged := signProposal(revocation, 2, 3, 4)
+	removal := must(applyAll(base, forged).Propose(newRevocation(4)))
+	removal.ChangeGovernors.Governance = base.Governance()
+	supplied := must(base.PinAll([][]byte{forged, signProposal(removal, 2, 3, 4), first, second}))
+
+	passed := must(supplied.Propose(newAdmission(6)))
+	passed.Authority, passed.Removals = revocation.Authority, append([]block.Hash{revocation.Hash()}, passed.Removals...)
+	proposal := must(genuine.Propose(newReplacement(2)))
+	proposal.ChangeGovernors.Ratified = []block.Hash{passed.Hash()}
+	expectUnconfirmed(t, must(supplied.PinAll([][]byte{signProposal(passed, 0, 1, 2)})), proposal, revocation)
+}
+
+func expectUnconfirmed(t *testing.T, signer *roster.Roster, proposal, void *roster.Amendment) {
+	t.Helper()
+	if err := signer.CheckRatifiedSigners(proposal); err == nil || !strings.Contains(err.Error(), void.Hash().String()) {
+		t.Errorf("error is %v, expected a refusal of the void amendment %s", err, void.Hash())
+	}
+}
+
 func TestProposalStaysSignableAfterTheRemovalOfASignerOfWhatItRatifies(t *testing.T) {
 	members := applyAll(consortium.Roster, signAs(consortium.Roster, newAdmission(5), 2, 3, 4))
 	proposal := must(members.Propose(newRevocation(3)))

@@ -7,6 +7,8 @@
 - **Fix.** A passed amendment confirms only itself. A passed change of governors also confirms what it ratifies, if all that it
   builds on is confirmed. Everything that a proposal would put into effect must be confirmed.
 - **Test.** roster `TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne`; the tester's three scripts.
+  roster `TestPassedAmendmentConfirmsNoneOfItsRemovals` and `TestPassedChangeWithAVoidAuthorityConfirmsNothingThatItRatifies` cover two
+  rules of the second fix whose removal had failed no test.
 - **Failed attempts.** The first fix covered only changes of governors behind the ratified amendments. The tester passed it with a
   listed revocation, and with a direct ratification.
 - **Cost.** None for a current proposal.
