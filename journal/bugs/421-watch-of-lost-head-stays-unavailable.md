@@ -10,4 +10,4 @@
 - **Test.** decisions `TestCursorBeyondAShorterChainResumesOnceNoNeighborHasItsHead`, and both testers' scripts, one with a socket
   timeout of 8 s in place of 3 s.
 - **Failed attempts.** None.
-- **Cost.** Such a watch starts after 2 to 4 s, and about a second more per further lost head, as a block cursor is refused.
+- **Cost.** Such a watch starts after 2 to 4 s, as a block cursor is refused.

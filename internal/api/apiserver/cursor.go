@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -54,7 +55,7 @@ func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) erro
 	if err != nil || isHeld {
 		return err
 	}
-	isLost, err := s.isBlockLost(ctx, missing[0])
+	isLost, err := s.areBlocksLost(ctx, missing[0])
 	switch {
 	case err != nil:
 		return err
@@ -66,9 +67,24 @@ func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) erro
 	}
 }
 
+// areBlocksLost is isBlockLost for all of ids, with one survey.
+func (s *backend) areBlocksLost(ctx context.Context, ids ...block.ID) (bool, error) {
+	startSurvey := sync.OnceValue(s.Replica.StartSurvey)
+	for _, id := range ids {
+		if isLost, err := s.isBlockLost(ctx, id, startSurvey); !isLost || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // isBlockLost reports whether no node of the organization holds a block or is about to. One sibling's frontier
 // does not prove that, since the block can return from the peers after a restore.
-func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, err error) {
+func (s *backend) isBlockLost(
+	ctx context.Context,
+	id block.ID,
+	startSurvey func() func() bool,
+) (isLost bool, err error) {
 	if id.Creator == s.Self.Member {
 		_, err := await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
 		if !errors.Is(err, sequencer.ErrNotFound) {
@@ -79,7 +95,7 @@ func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, er
 			return true, nil
 		}
 	}
-	isSurveyComplete := s.Replica.StartSurvey()
+	isSurveyComplete := startSurvey()
 	_, err = s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), newScope(id.Creator), func() (bool, error) {
 		isComplete := isSurveyComplete()
 		isHeld, err := s.view.Contains(id)

@@ -57,6 +57,7 @@ type fakeReplica struct {
 	isStale          atomic.Bool
 	isWithoutSibling atomic.Bool
 	isSurveyComplete atomic.Bool
+	surveyCount      atomic.Int64
 	isUnreplicated   atomic.Bool
 	proof            atomic.Pointer[block.EquivocationProof]
 

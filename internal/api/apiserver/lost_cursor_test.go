@@ -16,7 +16,25 @@ import (
 	"github.com/salvora/blocklace/roster"
 )
 
-func (r *fakeReplica) StartSurvey() func() bool { return r.isSurveyComplete.Load }
+func (r *fakeReplica) StartSurvey() func() bool {
+	r.surveyCount.Add(1)
+	return r.isSurveyComplete.Load
+}
+
+func TestWatchOfDecisionsMakesOneSurveyForAllLostHeads(t *testing.T) {
+	f := newFixture(t)
+	request := &lacev1.WatchDecisionsRequest{FromNow: true}
+	for _, chain := range f.chains[1:] {
+		f.expose(chain.Extend(1))
+	}
+	request.Cursor = testnetwork.Must(testnetwork.Must(f.api.WatchDecisions(t.Context(), request)).Receive()).GetCursor()
+	restored := startFixture(t, len(f.chains))
+	restored.replica.isSurveyComplete.Store(true)
+	testnetwork.Must(testnetwork.Must(restored.api.WatchDecisions(t.Context(), request)).Receive())
+	if count := restored.replica.surveyCount.Load(); count != 1 {
+		t.Errorf("the watch makes %d surveys, expected 1", count)
+	}
+}
 
 func TestCursorIsRefusedForGoodOnlyOnEvidenceNewerThanTheCall(t *testing.T) {
 	t.Parallel()

@@ -167,7 +167,7 @@ func New(options Options) (*Server, error) {
 		Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
 		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
-		GetHistory: func() uint64 { return options.Sequencer.Status().History }, IsBlockLost: shared.isBlockLost,
+		GetHistory: func() uint64 { return options.Sequencer.Status().History }, AreBlocksLost: shared.areBlocksLost,
 	})
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}

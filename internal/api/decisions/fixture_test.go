@@ -221,7 +221,7 @@ func (n *node) start() {
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
 		Space: &n.budget, GetHistory: n.own.history.Load,
-		IsBlockLost: func(context.Context, block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
+		AreBlocksLost: func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})
 }
 

@@ -35,8 +35,8 @@ type Options struct {
 	Sequencer Sequencer
 	// GetHistory returns sequencer.Status.History.
 	GetHistory func() uint64
-	// IsBlockLost reports whether neither the node nor its neighbors hold a block.
-	IsBlockLost func(context.Context, block.ID) (bool, error)
+	// AreBlocksLost reports whether neither the node nor its neighbors hold any of some blocks.
+	AreBlocksLost func(context.Context, ...block.ID) (bool, error)
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
@@ -64,8 +64,8 @@ type Service struct {
 	searches interruptedSearches
 	sweeps   sweepPasses
 
-	getHistory  func() uint64
-	isBlockLost func(context.Context, block.ID) (bool, error)
+	getHistory    func() uint64
+	areBlocksLost func(context.Context, ...block.ID) (bool, error)
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup
@@ -84,7 +84,7 @@ func Start(options Options) *Service {
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}
-	s.getHistory, s.isBlockLost = options.GetHistory, options.IsBlockLost
+	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -130,17 +131,19 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 		}
 	}
 	barred := readStanding(s.replica)
+	var awaited []block.ID
 	for _, head := range missing {
 		isReplaced := head.Creator != s.self && head.Sequence <= s.view.Head(head.Creator).Sequence
 		if !isReplaced && !barred.isBarred(head.Creator) {
-			if isLost, err := s.isBlockLost(ctx, head); err != nil {
-				return nil, err
-			} else if !isLost {
-				return nil, errNotCaughtUp
-			}
+			awaited = append(awaited, head)
 		}
 		if head.Creator != s.self {
 			lost = append(lost, head)
+		}
+	}
+	if len(awaited) > 0 {
+		if areLost, err := s.areBlocksLost(ctx, awaited...); !areLost || err != nil {
+			return nil, cmp.Or[error](err, errNotCaughtUp)
 		}
 	}
 	return lost, nil
