@@ -145,7 +145,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ids := slices.Concat(arguments, listed)
+			ids := listDistinctIDs(slices.Concat(arguments, listed))
 			if len(ids) == 0 {
 				return withHint(errors.New("no block ID was given"), "pass IDs as arguments, or a list with --from-file")
 			}
@@ -162,7 +162,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 				lostIDs = append(lostIDs, response.GetLostIds()...)
 				_ = bar.Set(doneCount) // the bar is only a diagnostic
 			}
-			otherCount := len(slices.Compact(slices.Sorted(slices.Values(ids)))) - erasedCount
+			otherCount := len(ids) - erasedCount
 			err = env.printResult(map[string]int{"erased": erasedCount, "without_content": otherCount}, func(w io.Writer) {
 				fmt.Fprintf(w, "records erased: %d\n", erasedCount)
 				if otherCount > len(lostIDs) {
@@ -184,6 +184,20 @@ func newEraseCommand(env *environment) *cobra.Command {
 	}
 	command.Flags().StringVar(&listPath, "from-file", "", "`file` with one block ID per line (- for standard input)")
 	return command
+}
+
+// listDistinctIDs returns each block ID of texts once, as nodes print it. It leaves a malformed one for them to refuse.
+func listDistinctIDs(texts []string) (ids []string) {
+	isListed := map[string]bool{}
+	for _, text := range texts {
+		if id, err := block.ParseID(strings.TrimSpace(text)); err == nil {
+			text = id.String()
+		}
+		if !isListed[text] {
+			ids, isListed[text] = append(ids, text), true
+		}
+	}
+	return ids
 }
 
 // readIDList returns the block IDs of a file that has one per line.

@@ -5,8 +5,8 @@
   the IDs were wrong.
 - **Cause.** A node counts what one request destroys, and a retry finds nothing left.
 - **Fix.** The command accounts for every ID: it counts the others as `without_content`, and says that its own attempt may have
-  erased them.
+  erased them. An ID that is given in two spellings counts once.
 - **Test.** endtoend `TestCheckWritesNothingAndReportsAZeroedLog`.
 - **Failed attempts.** Not built: counting the erasures above the chain's head at the command's start. It needs a new call for
   tokens that may only erase, and a barred member's erasures have no block.
-- **Cost.** The two counts do not say which attempt erased a record.
+- **Cost.** The two counts do not say which attempt erased a record. `testdata/known-issues/retried_erase_counts_no_record.py` shows it.

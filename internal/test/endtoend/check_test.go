@@ -40,7 +40,7 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 		erased := runLaceJSON[struct {
 			Count      int `json:"erased"`
 			OtherCount int `json:"without_content"`
-		}](t, "--profile", o.Profile, "erase", id, id)
+		}](t, "--profile", o.Profile, "erase", id, id, strings.ToUpper(id), strings.Replace(id, ":", ":0", 1))
 		if erased.Count != expectedCount || erased.OtherCount != 1-expectedCount {
 			t.Errorf("erase counts %+v, expected %d of 1 record as erased", erased, expectedCount)
 		}
