@@ -161,7 +161,9 @@ type ListAccessLogRequest struct {
 	// The most entries to return. 0 selects 1,000.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Selects the entries that name this block.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Also selects the entries that name any of these blocks, each entry once. At most 256.
+	Ids           []string `protobuf:"bytes,4,rep,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *ListAccessLogRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *ListAccessLogRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 type ListAccessLogResponse struct {
@@ -647,11 +656,12 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x12lacev1/admin.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"-\n" +
 	"\x13SubmitUpdateRequest\x12\x16\n" +
 	"\x06update\x18\x01 \x01(\fR\x06update\"\x16\n" +
-	"\x14SubmitUpdateResponse\"T\n" +
+	"\x14SubmitUpdateResponse\"f\n" +
 	"\x14ListAccessLogRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x9c\x01\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x10\n" +
+	"\x03ids\x18\x04 \x03(\tR\x03ids\"\x9c\x01\n" +
 	"\x15ListAccessLogResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.lace.v1.AccessLogEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +

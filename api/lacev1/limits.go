@@ -29,6 +29,8 @@ const (
 	MaxIndependentRecords = 64
 	// MaxEraseIDs limits the block IDs of one Erase call.
 	MaxEraseIDs = 4096
+	// MaxAccessLogIDs limits ListAccessLogRequest.Ids.
+	MaxAccessLogIDs = 256
 	// DefaultPageSize applies to a list request whose limit is 0.
 	DefaultPageSize = 1000
 	// MaxPageSize limits the items of one page.

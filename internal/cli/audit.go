@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
@@ -70,31 +71,36 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 		Short: "Show who read, disclosed or erased what, node by node",
 		Args:  cobra.NoArgs,
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+			// After a node has failed, the others are still searched for the remaining IDs.
+			endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
 			ids, err := env.readIDList(command.Context(), api, listPath)
 			if err != nil {
 				return err
 			} else if listPath == "" {
-				ids = []string{id}
+				return env.printAccessLogs(command.Context(), api, &lacev1.ListAccessLogRequest{Id: id}, nil, endpointErrors)
 			} else if len(ids) == 0 {
 				return fmt.Errorf("%s has no block ID", listPath)
 			}
 			// An entry can name thousands of the IDs, and is printed with the first.
 			isSearched, isDamagePrinted := map[string]bool{}, map[string]bool{}
-			isRepeated := func(entry *lacev1.AccessLogEntry) bool {
-				if entry.GetAction() == accesslog.ActionDamaged { // Every search returns it.
-					line := fmt.Sprint(entry.GetNodeIndex(), entry.GetDetail())
-					wasPrinted := isDamagePrinted[line]
-					isDamagePrinted[line] = true
-					return wasPrinted
-				}
-				return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] })
-			}
-			// After a node has failed, the others are still searched for the remaining IDs.
-			endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
 			var firstErr error
-			for _, listed := range ids {
-				firstErr = cmp.Or(firstErr, env.printAccessLogs(command.Context(), api, listed, isRepeated, endpointErrors))
-				isSearched[strings.ToLower(listed)] = true
+			for chunk := range slices.Chunk(listDistinctIDs(ids), lacev1.MaxAccessLogIDs) {
+				isOmitted := func(entry *lacev1.AccessLogEntry) bool {
+					if entry.GetAction() == accesslog.ActionDamaged { // Every search returns it.
+						line := fmt.Sprint(entry.GetNodeIndex(), entry.GetDetail())
+						wasPrinted := isDamagePrinted[line]
+						isDamagePrinted[line] = true
+						return wasPrinted
+					}
+					// A node of an earlier release ignores the IDs of a request.
+					return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] }) ||
+						!slices.ContainsFunc(entry.GetIds(), func(named string) bool { return slices.Contains(chunk, named) })
+				}
+				request := &lacev1.ListAccessLogRequest{Ids: chunk}
+				firstErr = cmp.Or(firstErr, env.printAccessLogs(command.Context(), api, request, isOmitted, endpointErrors))
+				for _, searched := range chunk {
+					isSearched[searched] = true
+				}
 			}
 			return firstErr
 		}),
@@ -110,19 +116,19 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 	return command
 }
 
-// printAccessLogs prints the entries of all three nodes that name id, or all if it is empty.
+// printAccessLogs prints the entries of all three nodes that query selects and isOmitted, which may be nil, does not.
 // It skips the endpoints that have an error in endpointErrors, and adds theirs.
 func (e *environment) printAccessLogs(
 	ctx context.Context,
 	api *client.Client,
-	id string,
-	isRepeated func(*lacev1.AccessLogEntry) bool,
+	query *lacev1.ListAccessLogRequest,
+	isOmitted func(*lacev1.AccessLogEntry) bool,
 	endpointErrors []error,
 ) error {
 	isPrinted := make([]bool, network.NodeCount)
 	for index := range api.NodeCount() {
 		if endpointErrors[index] == nil {
-			endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isRepeated, isPrinted)
+			endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), query, isOmitted, isPrinted)
 		}
 	}
 	var failures []error
@@ -139,12 +145,12 @@ func (e *environment) printAccessLogs(
 func (e *environment) printAccessLog(
 	ctx context.Context,
 	node lacev1.LaceServiceClient,
-	id string,
-	isRepeated func(*lacev1.AccessLogEntry) bool,
+	query *lacev1.ListAccessLogRequest,
+	isOmitted func(*lacev1.AccessLogEntry) bool,
 	isPrinted []bool,
 ) error {
 	var nodeIndex uint32
-	for request := (&lacev1.ListAccessLogRequest{Id: id}); ; {
+	for request := proto.CloneOf(query); ; {
 		page, err := node.ListAccessLog(ctx, request)
 		if err != nil {
 			return err
@@ -156,7 +162,10 @@ func (e *environment) printAccessLog(
 		if nodeIndex >= network.NodeCount || isPrinted[nodeIndex] {
 			return nil
 		}
-		for _, entry := range slices.DeleteFunc(page.GetEntries(), isRepeated) {
+		for _, entry := range page.GetEntries() {
+			if isOmitted != nil && isOmitted(entry) {
+				continue
+			}
 			err := e.printResult(entry, func(w io.Writer) {
 				fmt.Fprintf(
 					w,

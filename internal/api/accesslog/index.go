@@ -134,25 +134,31 @@ func (x *index) getPath(segment int) string {
 	return filepath.Join(x.log.options.IndexDirectory, fmt.Sprintf(indexNameFormat, segment))
 }
 
-// findOffsets returns, in ascending order, the offsets of the lines that may name id.
-func (x *index) findOffsets(source *segmentFile, id string) ([]int64, error) {
-	hash := checksum.Compute([]byte(id))
+// findOffsets returns, in ascending order, the offsets of the lines that may name one of ids.
+func (x *index) findOffsets(source *segmentFile, ids []string) ([]int64, error) {
+	hashes := map[uint32]bool{damagedHash: true}
+	for _, id := range ids {
+		hashes[checksum.Compute([]byte(id))] = true
+	}
 	if source.isLast {
-		return x.findInTail(source, hash)
+		return x.findInTail(source, hashes)
 	}
-	postings, err := x.readBucket(source, getBucket(hash))
-	damaged, damagedErr := x.readBucket(source, getBucket(damagedHash))
-	if postings = append(postings, damaged...); err != nil || damagedErr != nil {
-		// The postings serve this search even if a full disk keeps them from being saved.
-		postings, err = x.buildFile(source)
+	var postings []posting
+	for hash := range hashes {
+		bucket, err := x.readBucket(source, getBucket(hash))
+		if err != nil {
+			// The postings serve this search even if a full disk keeps them from being saved.
+			if postings, err = x.buildFile(source); postings == nil && err != nil {
+				return nil, err
+			}
+			break
+		}
+		postings = append(postings, bucket...)
 	}
-	if postings == nil && err != nil {
-		return nil, err
-	}
-	return selectOffsets(postings, hash), nil
+	return selectOffsets(postings, hashes), nil
 }
 
-func (x *index) findInTail(source *segmentFile, hash uint32) ([]int64, error) {
+func (x *index) findInTail(source *segmentFile, hashes map[uint32]bool) ([]int64, error) {
 	x.tailMutex.Lock()
 	defer x.tailMutex.Unlock()
 	if x.tailEnd.Segment != source.number {
@@ -163,12 +169,12 @@ func (x *index) findInTail(source *segmentFile, hash uint32) ([]int64, error) {
 		return nil, err
 	}
 	x.tail, x.tailEnd.Offset = append(x.tail, added...), max(x.tailEnd.Offset, source.size)
-	return selectOffsets(x.tail, hash), nil
+	return selectOffsets(x.tail, hashes), nil
 }
 
-func selectOffsets(postings []posting, hash uint32) (offsets []int64) {
+func selectOffsets(postings []posting, hashes map[uint32]bool) (offsets []int64) {
 	for _, candidate := range postings {
-		if candidate.getHash() == hash || candidate.getHash() == damagedHash {
+		if hashes[candidate.getHash()] {
 			offsets = append(offsets, int64(uint32(candidate)))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -37,7 +38,7 @@ func openLog(t *testing.T, disk *simdisk.Disk) *Log {
 	return log
 }
 
-func readActions(t *testing.T, log *Log, id string) []string {
+func readActions(t *testing.T, log *Log, ids string) []string {
 	t.Helper()
 	var actions []string
 	for cursor, hasMore := "", true; hasMore; {
@@ -45,7 +46,7 @@ func readActions(t *testing.T, log *Log, id string) []string {
 		if err != nil {
 			t.Fatal(err)
 		}
-		page, err := log.Read(Query{Start: start, ID: id, Limit: 3, MaxBytes: 1 << 20})
+		page, err := log.Read(Query{Start: start, IDs: strings.Fields(ids), Limit: 3, MaxBytes: 1 << 20})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -76,6 +77,10 @@ func TestPagesSpanSegments(t *testing.T) {
 	}
 	if actions := readActions(t, log, "block-07"); !slices.Equal(actions, expected[7:8]) {
 		t.Errorf("actions for one block = %q, expected %q", actions, expected[7:8])
+	}
+	selected := []string{expected[0], expected[1], expected[7], expected[19]}
+	if actions := readActions(t, log, "block-19 block-07 block-01 block-00"); !slices.Equal(actions, selected) {
+		t.Errorf("actions for four blocks = %q, expected %q", actions, selected)
 	}
 }
 
@@ -242,7 +247,7 @@ func BenchmarkSearch(b *testing.B) {
 			for number := range entryCount {
 				check(b, log.Append(Entry{Principal: "application", Action: "read", IDs: []string{formatID(number)}}))
 			}
-			query := Query{ID: formatID(7), Limit: 10, MaxBytes: 1 << 20}
+			query := Query{IDs: []string{formatID(7)}, Limit: 10, MaxBytes: 1 << 20}
 			_, err = log.Read(query)
 			check(b, err)
 			for b.Loop() {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -58,14 +59,14 @@ type Page struct {
 // Query selects a page.
 type Query struct {
 	Start Position
-	// ID selects the entries that name this block, and the damaged lines that may have, unless it is empty.
-	ID string
+	// IDs selects the entries that name one of these blocks, and the damaged lines that may have, unless it is empty.
+	IDs []string
 	// Limit and MaxBytes bound the entries and their ByteCount. A page holds its first entry at any size.
 	Limit, MaxBytes int
 }
 
-// Read returns the page that query selects. A search for an ID reads two buckets per segment,
-// and the lines that it finds.
+// Read returns the page that query selects. A search reads one bucket per segment and ID, that of
+// the damaged lines, and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
 	var end Position
 	if err := l.runUnlessStalled(func() error { end = l.getEnd(); return nil }); err != nil {
@@ -197,7 +198,7 @@ func (f *segmentFile) checkPosition(position *Position) error {
 }
 
 func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
-	if query.ID == "" {
+	if len(query.IDs) == 0 {
 		for next, err := range source.readLines(page.Next.Offset, 64<<10) {
 			if err != nil || !page.addLine(next, query) {
 				return err
@@ -205,7 +206,7 @@ func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
 		}
 		return nil
 	}
-	offsets, err := l.index.findOffsets(source, query.ID)
+	offsets, err := l.index.findOffsets(source, query.IDs)
 	if err != nil {
 		return err
 	}
@@ -215,7 +216,8 @@ func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
 		}
 		for next, err := range source.readLines(offset, 1<<10) {
 			// The index has only a hash of each ID.
-			mayNameID := bytes.Contains(next.text, []byte(query.ID)) || checkLine(next.text) != nil
+			isNamed := func(id string) bool { return bytes.Contains(next.text, []byte(id)) }
+			mayNameID := slices.ContainsFunc(query.IDs, isNamed) || checkLine(next.text) != nil
 			if err != nil || mayNameID && !page.addLine(next, query) {
 				return err
 			}

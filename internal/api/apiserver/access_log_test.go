@@ -54,3 +54,21 @@ func TestFailureAfterTheAppendIsUnavailable(t *testing.T) {
 	_, err := f.api.RecordProposal(t.Context(), request)
 	f.expectCode("proposal whose disclosure fails", err, connect.CodeUnavailable)
 }
+
+func TestSearchForSeveralIDsReturnsEachEntryOnce(t *testing.T) {
+	f := newFixture(t)
+	var ids []string
+	for range lacev1.MaxAccessLogIDs + 1 {
+		ids = append(ids, f.chains[0].Append().String())
+	}
+	for _, named := range [][]string{ids[:3], ids[2:3], ids[1:2]} {
+		f.check(getError(f.api.Erase(t.Context(), &lacev1.EraseRequest{Ids: named})))
+	}
+	request := &lacev1.ListAccessLogRequest{Ids: []string{ids[0], strings.ToUpper(ids[1])}}
+	entries := testnetwork.Must(f.api.ListAccessLog(t.Context(), request)).GetEntries()
+	if len(entries) != 2 || len(entries[0].GetIds()) != 3 || entries[1].GetIds()[0] != ids[1] {
+		t.Errorf("the entries are %v, expected the first and the last erasure", entries)
+	}
+	request.Ids = ids
+	f.expectCode("too many IDs", getError(f.api.ListAccessLog(t.Context(), request)), connect.CodeResourceExhausted)
+}

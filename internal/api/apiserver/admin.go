@@ -83,17 +83,13 @@ func (s *adminService) ListAccessLog(
 	if err != nil {
 		return nil, newInvalidArgument("cursor: %v", err)
 	}
-	var canonicalID string
-	if request.GetId() != "" {
-		id, err := parseID("id", request.GetId())
-		if err != nil {
-			return nil, err
-		}
-		canonicalID = id.String()
+	ids, err := listSearchedIDs(request)
+	if err != nil {
+		return nil, err
 	}
 	var next *accesslog.Page
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (_ int, err error) {
-		next, err = s.accessLog.Read(accesslog.Query{Start: start, ID: canonicalID, Limit: limit, MaxBytes: capacityBytes})
+		next, err = s.accessLog.Read(accesslog.Query{Start: start, IDs: ids, Limit: limit, MaxBytes: capacityBytes})
 		if err != nil {
 			return 0, err
 		}
@@ -114,6 +110,23 @@ func (s *adminService) ListAccessLog(
 		})
 	}
 	return response, nil
+}
+
+// listSearchedIDs returns the IDs of request as the log spells them.
+func listSearchedIDs(request *lacev1.ListAccessLogRequest) (texts []string, _ error) {
+	if err := lacev1.CheckLimit("number of ids", len(request.GetIds()), lacev1.MaxAccessLogIDs); err != nil {
+		return nil, err
+	}
+	ids, err := parseIDs("ids", request.GetIds())
+	if err == nil && request.GetId() != "" {
+		var id block.ID
+		id, err = parseID("id", request.GetId())
+		ids = append(ids, id)
+	}
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	return texts, err
 }
 
 func (s *adminService) OverrideRecovery(
