@@ -10,7 +10,6 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/cli"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -103,47 +102,4 @@ func TestSuppliedAmendmentsMayRepeatThoseOfTheBundle(t *testing.T) {
 func writeAmendment(t *testing.T, directory string, index int, encoding []byte) {
 	file := testnetwork.Must(testnetwork.Must(roster.DecodeUpdate(encoding)).Encode())
 	requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%03d.json", index)), file, 0o600))
-}
-
-// An amendment outlasts the revocation of one of its signers only through a signature that its earlier copy lacks.
-func TestVerifiersJoinTheSignaturesOfAnAmendmentsCopies(t *testing.T) {
-	network := testnetwork.New(1, 3)
-	genesis := testnetwork.Must(roster.ParseGenesis(readFile(t, vectorDirectory, "genesis.json")))
-	members := testnetwork.Must(roster.New(genesis))
-	signChange := func(change roster.Change, signerIndexes ...int) []byte {
-		amendment := testnetwork.Must(members.Propose(change))
-		for _, index := range signerIndexes {
-			requireNoError(t, amendment.Sign(network.Members[index].RootKey))
-		}
-		return amendment.AppendEncoding(nil)
-	}
-	admission := roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}}
-	earlier, later := signChange(admission, 0, 2), signChange(admission, 0, 1, 2)
-	forged := testnetwork.Must(roster.DecodeUpdate(later))
-	for index := range forged.Signatures {
-		forged.Signatures[index].Signature = forged.Signatures[0].Signature
-	}
-	lastGood := block.ID{Creator: network.Members[2].ID}
-	revocation := signChange(roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}, 0, 1)
-
-	for name, test := range map[string]struct {
-		supplied, bundled [][]byte
-		isValid           bool
-	}{
-		"later copy in the bundle":  {[][]byte{earlier}, [][]byte{later, revocation}, true},
-		"later copy supplied first": {[][]byte{later, earlier, revocation}, nil, true},
-		"later copy supplied last":  {[][]byte{earlier, revocation, later}, nil, true},
-		"forged copy":               {[][]byte{earlier}, [][]byte{forged.AppendEncoding(nil), revocation}, false},
-	} {
-		directory, path := t.TempDir(), filepath.Join(t.TempDir(), "bundle.json")
-		for index, encoding := range test.supplied {
-			writeAmendment(t, directory, index, encoding)
-		}
-		parsed := testnetwork.Must(bundle.Parse(readFile(t, vectorDirectory, "notes/complete-decision.json")))
-		parsed.Amendments = test.bundled
-		requireNoError(t, os.WriteFile(path, testnetwork.Must(parsed.Encode()), 0o600))
-		if code := runBothVerifiers(t, path, "--amendment", directory); (code != 1) != test.isValid {
-			t.Errorf("%s: exit code is %d, expected validity %t", name, code, test.isValid)
-		}
-	}
 }

@@ -280,6 +280,7 @@ class Roster:
         self.removals: list[bytes] = []  # Beside self.authority. self.governance is the set that they leave.
         self.effective_hashes = {self.network_id}
         self.members: dict[bytes, Member] = {}
+        self.awaiting_admission: list[Update] = []
         for description in founders:
             self.admit_member(description, b"")
         name_count = len({description.name for description in founders})
@@ -439,13 +440,22 @@ class Roster:
             named_hashes = [each for each in update.list_dependencies() if each not in self.effective_hashes]
             self.apply_amendments([self.amendments[each] for each in named_hashes])
             self.effective_hashes.add(update.hash)
-            match update.changes[0]:
-                case Description() as description:
-                    self.admit_member(description, update.hash)
-                case BlockID() as block_id if member := self.members.get(block_id.creator):
-                    member.last_good_block = min(block_id, member.last_good_block or block_id)
-                case KeyChange(member_id, statement) if member_id in self.members:
-                    self.members[member_id].statements.append(statement._replace(update_hash=update.hash))
+            self.apply_change(update)
+
+    def apply_change(self, update: Update) -> None:
+        """Change the members. A change about a member that is not admitted waits for its admission."""
+        match update.changes[0]:
+            case Description() as description:
+                self.admit_member(description, update.hash)
+                deferred, self.awaiting_admission = self.awaiting_admission, []
+                for each in deferred:
+                    self.apply_change(each)
+            case BlockID() as block_id if member := self.members.get(block_id.creator):
+                member.last_good_block = min(block_id, member.last_good_block or block_id)
+            case KeyChange(member_id, statement) if member_id in self.members:
+                self.members[member_id].statements.append(statement._replace(update_hash=update.hash))
+            case BlockID() | KeyChange():
+                self.awaiting_admission.append(update)
 
     def list_revoked_keys(self, governance: Governance, removal: Update, position: list[bytes]) -> set[bytes]:
         """Return the root keys, at position, of those whom removal or what it ratifies revokes with version 3."""

@@ -1,0 +1,90 @@
+package verifier
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+// newVectorNetwork returns the keys of the network of the test vectors.
+func newVectorNetwork(t *testing.T) *testnetwork.Network {
+	released := testnetwork.Must(roster.ParseGenesis(readFile(t, vectorDirectory, "genesis.json")))
+	network := testnetwork.New(1, 3)
+	network.Genesis, network.Roster = released, testnetwork.Must(roster.New(released))
+	network.ID = network.Roster.NetworkID()
+	return network
+}
+
+// signChange returns the amendment that the genesis roster proposes, signed by the members at signerIndexes.
+func signChange(t *testing.T, network *testnetwork.Network, change roster.Change, signerIndexes ...int) []byte {
+	amendment := testnetwork.Must(network.Roster.Propose(change))
+	for _, index := range signerIndexes {
+		requireNoError(t, amendment.Sign(network.Members[index].RootKey))
+	}
+	return amendment.AppendEncoding(nil)
+}
+
+// An amendment outlasts the revocation of one of its signers only through a signature that its earlier copy lacks.
+func TestVerifiersJoinTheSignaturesOfAnAmendmentsCopies(t *testing.T) {
+	network := newVectorNetwork(t)
+	admission := roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}}
+	earlier, later := signChange(t, network, admission, 0, 2), signChange(t, network, admission, 0, 1, 2)
+	forged := testnetwork.Must(roster.DecodeUpdate(later))
+	for index := range forged.Signatures {
+		forged.Signatures[index].Signature = forged.Signatures[0].Signature
+	}
+	lastGood := block.ID{Creator: network.Members[2].ID}
+	revocation := signChange(t, network, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}, 0, 1)
+
+	for name, test := range map[string]struct {
+		supplied, bundled [][]byte
+		isValid           bool
+	}{
+		"later copy in the bundle":  {[][]byte{earlier}, [][]byte{later, revocation}, true},
+		"later copy supplied first": {[][]byte{later, earlier, revocation}, nil, true},
+		"later copy supplied last":  {[][]byte{earlier, revocation, later}, nil, true},
+		"forged copy":               {[][]byte{earlier}, [][]byte{forged.AppendEncoding(nil), revocation}, false},
+	} {
+		directory, path := t.TempDir(), filepath.Join(t.TempDir(), "bundle.json")
+		for index, encoding := range test.supplied {
+			writeAmendment(t, directory, index, encoding)
+		}
+		parsed := testnetwork.Must(bundle.Parse(readFile(t, vectorDirectory, "notes/complete-decision.json")))
+		parsed.Amendments = test.bundled
+		requireNoError(t, os.WriteFile(path, testnetwork.Must(parsed.Encode()), 0o600))
+		if code := runBothVerifiers(t, path, "--amendment", directory); (code != 1) != test.isValid {
+			t.Errorf("%s: exit code is %d, expected validity %t", name, code, test.isValid)
+		}
+	}
+}
+
+// The revocation takes effect first, when no admission of its member does.
+func TestRevocationBarsAMemberThatIsAdmittedAfterIt(t *testing.T) {
+	network := newVectorNetwork(t)
+	members, applicant := network.Roster, network.NewApplicant(3)
+	admission := roster.Change{Admit: &roster.Admission{Member: applicant.Description}}
+	admitted := testnetwork.Must(members.Apply(network.Amend(members, admission)))
+	revocation := network.Revoke(admitted, block.ID{Creator: applicant.ID})
+	members = testnetwork.Must(members.Apply(revocation))
+	members = testnetwork.Must(members.Apply(
+		network.Amend(members, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: members.Governance()}}),
+	))
+	members = testnetwork.Must(members.Apply(network.Amend(members, admission)))
+	if member, _ := members.Member(applicant.ID); member.Revocation == nil {
+		t.Error("the member is not revoked")
+	}
+
+	chain := applicant.NewChain()
+	exported := bundle.NewInterval(members, 1, chain.Append())
+	exported.AddAttestation(new(chain.Attest(1, 1)))
+	path := filepath.Join(t.TempDir(), "bundle.json")
+	requireNoError(t, os.WriteFile(path, testnetwork.Must(exported.Encode()), 0o600))
+	if code := runBothVerifiers(t, path); code == 1 {
+		t.Error("exit code is 1, expected a valid bundle")
+	}
+}
