@@ -73,11 +73,13 @@ func applyAmendments(members *roster.Roster, amendments [][]byte) (*roster.Roste
 		}
 		isApplied[amendment.Hash()] = true
 	}
-	members, err := members.Apply(amendments...)
-	if err != nil {
+	extended, err := members.Apply(amendments...)
+	if err != nil && len(members.Amendments()) > 0 {
+		return nil, fmt.Errorf("amendments: if the supplied amendments are outdated, export them again: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("amendments: %w", err)
 	}
-	return members, nil
+	return extended, nil
 }
 
 func decodeAttestations(encodings [][]byte) ([]block.Attestation, error) {

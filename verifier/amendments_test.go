@@ -1,12 +1,14 @@
 package verifier
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/cli"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
@@ -86,5 +88,26 @@ func TestRevocationBarsAMemberThatIsAdmittedAfterIt(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, testnetwork.Must(exported.Encode()), 0o600))
 	if code := runBothVerifiers(t, path); code == 1 {
 		t.Error("exit code is 1, expected a valid bundle")
+	}
+}
+
+func TestVerifiersNameAConflictWithTheSuppliedAmendments(t *testing.T) {
+	network, directory := newVectorNetwork(t), t.TempDir()
+	newRevocation := func(index int) roster.Change {
+		return roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: network.Members[index].ID}}}
+	}
+	writeAmendment(t, directory, 0, signChange(t, network, newRevocation(2), 0, 1))
+	parsed := testnetwork.Must(bundle.Parse(readFile(t, vectorDirectory, "notes/complete-decision.json")))
+	parsed.Amendments = [][]byte{signChange(t, network, newRevocation(1), 0, 2)}
+	path := filepath.Join(t.TempDir(), "bundle.json")
+	requireNoError(t, os.WriteFile(path, testnetwork.Must(parsed.Encode()), 0o600))
+	arguments := []string{path, "--genesis", filepath.Join(vectorDirectory, "genesis.json"), "--amendment", directory}
+	var goOutput bytes.Buffer
+	cli.Run(t.Context(), append([]string{"verify"}, arguments...), nil, &goOutput, &goOutput)
+	pythonOutput, _ := newPythonCommand(t, append([]string{"."}, arguments...)...).Output() // it exits with 1
+	for _, output := range [][]byte{goOutput.Bytes(), pythonOutput} {
+		if !bytes.Contains(output, []byte("if the supplied amendments are outdated, export them again")) {
+			t.Errorf("output is %s, expected the advice to export again", output)
+		}
 	}
 }

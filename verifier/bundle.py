@@ -326,13 +326,17 @@ def verify_claim(
     (claim,) = claims
     require(parse_hex(fields["network"]) == roster.network_id, "bundle belongs to another network")
     amendments = parse_list(fields.get("amendments", []), parse_base64)
-    for encoding in (*supplied, *amendments):
-        roster.apply_update(encoding)
+    try:
+        for encoding in (*supplied, *amendments):
+            roster.apply_update(encoding)
+        roster.finish_updates()
+    except InvalidError as error:
+        require(not supplied, f"if the supplied amendments are outdated, export them again: {error}")
+        raise
     hashes = {decode_whole(encoding, read_update).hash for encoding in amendments}
     require(
         len(hashes & roster.amendments.keys()) == len(amendments), "amendment is repeated, or is an endpoint update"
     )
-    roster.finish_updates()
     read_attestation = partial(read_verified_attestation, roster=roster)
     ranges = [decode_whole(encoding, read_attestation) for encoding in parse_list(fields["attestations"], parse_base64)]
     disclosures, erasures, losses, unproved_erasures = (
