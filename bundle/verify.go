@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/roster"
@@ -73,13 +74,36 @@ func applyAmendments(members *roster.Roster, amendments [][]byte) (*roster.Roste
 		}
 		isApplied[amendment.Hash()] = true
 	}
-	extended, err := members.Apply(amendments...)
+	extended, err := members.Apply(omitVoidGrants(members, amendments)...)
 	if err != nil && len(members.Amendments()) > 0 {
 		return nil, fmt.Errorf("amendments: if the supplied amendments are outdated, export them again: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("amendments: %w", err)
 	}
 	return extended, nil
+}
+
+// omitVoidGrants omits the amendments that have no effect after the supplied ones, unless they revoke a member or change
+// the governors. Without such an amendment, a block can only fail to verify. It leaves every error to Roster.Apply.
+func omitVoidGrants(supplied *roster.Roster, amendments [][]byte) [][]byte {
+	if len(supplied.Amendments()) == 0 {
+		return amendments
+	}
+	merged := supplied
+	for _, encoding := range amendments {
+		var err error
+		if merged, err = merged.Pin().Merge(encoding); err != nil {
+			return amendments
+		}
+	}
+	isVoid := map[block.Hash]bool{}
+	for _, update := range merged.ListVoidAmendments() {
+		isVoid[update.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(amendments), func(encoding []byte) bool {
+		amendment, err := roster.DecodeUpdate(encoding)
+		return err == nil && isVoid[amendment.Hash()] && amendment.Revoke == nil && amendment.ChangeGovernors == nil
+	})
 }
 
 func decodeAttestations(encodings [][]byte) ([]block.Attestation, error) {

@@ -111,3 +111,25 @@ func TestVerifiersNameAConflictWithTheSuppliedAmendments(t *testing.T) {
 		}
 	}
 }
+
+// The supplied change of governors omits an admission that was in effect when the bundle was exported.
+func TestVerifiersIgnoreAnAdmissionThatTheSuppliedAmendmentsVoid(t *testing.T) {
+	network, directory := newVectorNetwork(t), t.TempDir()
+	change := roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: network.Roster.Governance()}}
+	writeAmendment(t, directory, 0, signChange(t, network, change, 0, 1))
+	applicant := network.NewApplicant(3)
+	admission := signChange(t, network, roster.Change{Admit: &roster.Admission{Member: applicant.Description}}, 0, 1)
+
+	unaffected := testnetwork.Must(bundle.Parse(readFile(t, vectorDirectory, "notes/complete-decision.json")))
+	unaffected.Amendments = [][]byte{admission}
+	chain := applicant.NewChain()
+	dependent := bundle.NewInterval(testnetwork.Must(network.Roster.Apply(admission)), 1, chain.Append())
+	dependent.AddAttestation(new(chain.Attest(1, 1)))
+	for exported, expectedCode := range map[*bundle.Bundle]int{unaffected: 0, dependent: 1} {
+		path := filepath.Join(t.TempDir(), "bundle.json")
+		requireNoError(t, os.WriteFile(path, testnetwork.Must(exported.Encode()), 0o600))
+		if code := runBothVerifiers(t, path, "--amendment", directory); code != expectedCode {
+			t.Errorf("exit code is %d, expected %d", code, expectedCode)
+		}
+	}
+}

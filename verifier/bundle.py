@@ -327,9 +327,13 @@ def verify_claim(
     require(parse_hex(fields["network"]) == roster.network_id, "bundle belongs to another network")
     amendments = parse_list(fields.get("amendments", []), parse_base64)
     try:
-        for encoding in (*supplied, *amendments):
+        for encoding in supplied:
             roster.apply_update(encoding)
-        roster.finish_updates()
+        supplied_hashes = set(roster.amendments)
+        for encoding in amendments:
+            roster.apply_update(encoding)
+        grant_hashes = {update.hash for update in roster.amendments.values() if supplied and update.only_grants()}
+        roster.finish_updates(grant_hashes - supplied_hashes)
     except InvalidError as error:
         require(not supplied, f"if the supplied amendments are outdated, export them again: {error}")
         raise

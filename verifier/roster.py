@@ -1,6 +1,7 @@
 """The genesis file and roster updates."""
 
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -96,6 +97,9 @@ class Update(NamedTuple):
 
     def starts_epoch(self) -> bool:
         return self.kind in (CHANGE_GOVERNORS, REMOVE_GOVERNOR)
+
+    def only_grants(self) -> bool:
+        return not isinstance(self.changes[0], BlockID) and self.get_governor_change() is None
 
     def crosses_epochs(self) -> bool:
         return self.version == ORDERED_VERSION and isinstance(self.changes[0], BlockID)
@@ -422,11 +426,13 @@ class Roster:
             self.governance = self.subtract_from_office(removal) or self.governance
             self.removals.append(removal.hash)
 
-    def finish_updates(self) -> None:
-        """Apply the amendments that no change of governors has ratified, and require that all are in effect."""
+    def finish_updates(self, optional_hashes: Iterable[bytes] = ()) -> None:
+        """Apply the amendments that no change of governors has ratified. All but optional_hashes must be in effect."""
         self.apply_governor_changes(is_last=True)
         self.apply_amendments([update for _, update in sorted(self.amendments.items()) if self.is_applicable(update)])
-        require(self.effective_hashes.issuperset(self.amendments), "an amendment is without effect")
+        require(
+            self.effective_hashes.union(optional_hashes).issuperset(self.amendments), "an amendment is without effect"
+        )
         for member_id, statement in self.endpoint_updates:
             member = self.get_member(member_id)
             require(statement[:2] == member.get_current_statement()[:2], "root key is not the current one")
