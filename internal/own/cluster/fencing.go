@@ -202,6 +202,7 @@ func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
 			previous[selfIndex] != n.record.Incarnations[selfIndex]
 		if isReplaced {
 			n.recovery.discardAnswer(each)
+			each.pendingRelease = nil // A relayed query has no session that would end.
 		}
 		mayAdmit := n.fence.mayAdmit(each)
 		if each.isAdmitted && (isReplaced || !mayAdmit) {

@@ -204,6 +204,7 @@ func (n *Node) Start() error {
 	if memory.record != nil {
 		n.record.record = *memory.record
 	}
+	n.pairing.releaseSerial = memory.releaseSerial
 	reason := memory.supersededReason
 	if n.options.Process.MayRejoin() {
 		n.options.Process.supersededBy.Store(nil)
@@ -239,6 +240,7 @@ func (n *Node) Stop(reason error) {
 	saved := memory{
 		record:           new(n.record.record),
 		supersededReason: n.supersededReason,
+		releaseSerial:    n.pairing.releaseSerial,
 		isRecovered:      n.recovery.isComplete && !n.isExcluded && !n.recovery.isGraphHeld(),
 		durable:          n.options.Log.Durable(),
 		isPaired:         n.pairing.isComplete(),
@@ -488,16 +490,15 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	case *clusterwire.HistoryAnswer:
 		n.verifier.handleAnswer(message)
 		return nil
+	case *clusterwire.ReleaseQuery:
+		n.pairing.handleReleaseQuery(peer, message)
+		return nil
+	case *clusterwire.RelayedRelease:
+		n.handleRelayedRelease(peer, message)
+		return nil
 	case *clusterwire.ConfirmationQuery, *clusterwire.SpaceReport:
 		// They withdraw a confirmation and stop appends, which a recovering node must not miss.
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)
-	}
-	// A release is granted to either sibling, whatever this node has promised, and also while it waits for an operator.
-	if query, isRelease := message.(*clusterwire.ReleaseQuery); isRelease {
-		if n.consensus.isStarted() || n.recovery.findSilentSibling() == nil {
-			n.pairing.handleReleaseQuery(peer, query)
-		}
-		return nil
 	}
 	if !n.IsParticipating() || n.record.excludes(peer) {
 		return nil

@@ -44,7 +44,7 @@ type Graph interface {
 //  1. Each records a promise to work only with the other, and sends it with its log position.
 //  2. The other records a voucher once its own log has reached that position, and its graph the sender's frontier.
 //  3. An answer with a voucher is enough for recovery; see recovery.findVoucher.
-//  4. When the third is back, each drops its voucher durably and then releases the other.
+//  4. When the third is back, each drops its voucher durably and then releases the other, if need be through the third.
 //
 // See journal/fencing-and-pairing.md.
 type pairing struct {
@@ -125,7 +125,7 @@ func (p *pairing) tick() {
 			peer.send(&clusterwire.PairingOffer{})
 		case peer != p.getPartner():
 		case p.isReleasing:
-			peer.send(&clusterwire.ReleaseQuery{Serial: p.releaseSerial})
+			p.sendRelease(peer, p.releaseSerial, false)
 		case p.recovery.isComplete && p.record.isDurable():
 			peer.send(&clusterwire.Promise{Position: p.getPosition(), HasVoucher: p.record.Voucher == peer.getRaftID()})
 		}
@@ -174,7 +174,12 @@ func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 	}
 }
 
+// handleReleaseQuery grants a release to either sibling, whatever this node has promised, and also while it waits for
+// an operator.
 func (p *pairing) handleReleaseQuery(peer *sibling, query *clusterwire.ReleaseQuery) {
+	if !p.consensus.isStarted() && p.recovery.findSilentSibling() != nil {
+		return
+	}
 	peer.pendingRelease = query
 	peer.hasVoucher = false
 	p.unpair(peer)
@@ -190,7 +195,7 @@ func (p *pairing) requestRelease() {
 	if !p.isReleasing {
 		p.isReleasing = true
 		p.releaseSerial++
-		p.getPartner().send(&clusterwire.ReleaseQuery{Serial: p.releaseSerial})
+		p.sendRelease(p.getPartner(), p.releaseSerial, false)
 	}
 }
 
@@ -226,7 +231,7 @@ func (p *pairing) answerReleaseQueries() {
 	for _, peer := range p.siblings {
 		// The partner has no quorum if this node dies before it answers, so an unrelated write must not delay that.
 		if peer.pendingRelease != nil && (p.record.isDurable() || p.record.isDurablyWithoutVoucher()) {
-			peer.send(&clusterwire.ReleaseAnswer{Serial: peer.pendingRelease.Serial})
+			p.sendRelease(peer, peer.pendingRelease.Serial, true)
 			peer.pendingRelease = nil
 		}
 	}

@@ -51,6 +51,8 @@ type memory struct {
 	record *record
 	// supersededReason is not empty if another process has taken the node index.
 	supersededReason string
+	// releaseSerial continues, since a relayed answer can outlive the Node that asked.
+	releaseSerial uint64
 
 	// The remaining fields are valid if the Node had recovered.
 	isRecovered bool

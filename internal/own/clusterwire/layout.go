@@ -48,6 +48,7 @@ var prototypes = []Message{
 	&ErasureQuery{}, &ErasureAnswer{},
 	&StopQuery{}, &StopAnswer{},
 	&HistoryQuery{}, &HistoryAnswer{},
+	&RelayedRelease{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -90,13 +91,16 @@ func codeCounters(c *binenc.Codec, counters ...*uint64) {
 	}
 }
 
+func codeIncarnation(c *binenc.Codec, incarnation *Incarnation) {
+	c.CodeInteger(&incarnation.Generation)
+	c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
+	c.CodeInteger(&incarnation.Nonce)
+}
+
 func (m *Hello) code(c *binenc.Codec) {
 	for nodeIndex := range m.Incarnations {
-		incarnation := &m.Incarnations[nodeIndex]
 		c.CodeInteger(&m.Generations[nodeIndex])
-		c.CodeInteger(&incarnation.Generation)
-		c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
-		c.CodeInteger(&incarnation.Nonce)
+		codeIncarnation(c, &m.Incarnations[nodeIndex])
 		c.CodeBounded(&m.Ages[nodeIndex], MaxCounter, "incarnation age")
 	}
 	m.Certificates.Code(c)
@@ -128,6 +132,14 @@ func (m *Promise) code(c *binenc.Codec) {
 func (m *ReleaseQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
 
 func (m *ReleaseAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
+
+func (m *RelayedRelease) code(c *binenc.Codec) {
+	codeIncarnation(c, &m.Sender)
+	codeIncarnation(c, &m.Receiver)
+	c.CodeInteger(&m.Serial)
+	c.CodeBool(&m.IsAnswer)
+	c.CodeBool(&m.IsForwarded)
+}
 
 func (*StopQuery) code(*binenc.Codec) {}
 

@@ -101,6 +101,13 @@ type ReleaseQuery struct{ Serial uint64 }
 // ReleaseAnswer reports that the voucher is durably dropped, which ends the receiver's promise.
 type ReleaseAnswer struct{ Serial uint64 }
 
+// RelayedRelease is a ReleaseQuery or a ReleaseAnswer between two nodes without a link. The third node forwards it.
+type RelayedRelease struct {
+	Sender, Receiver      Incarnation
+	Serial                uint64
+	IsAnswer, IsForwarded bool
+}
+
 // StopQuery reports that the sender is about to stop.
 type StopQuery struct{}
 
