@@ -86,7 +86,7 @@ func (n *Node) IsGraphHeld() bool { return n.recovery.isGraphHeld() && !n.recove
 // ReleaseGraph lets the graph use its links.
 func (n *Node) ReleaseGraph() { n.recovery.releaseGraph() }
 
-// DiscardGraph tells the siblings not to wait for the held graph.
+// DiscardGraph tells the siblings not to wait for the graph while it holds links, from its start or for linkVerifier.
 func (n *Node) DiscardGraph() { n.recovery.isGraphDiscarded = true }
 
 // compareQueriedHead fills in what this node's chain says of the last own block in peer's held graph.

@@ -26,9 +26,12 @@ func (v *linkVerifier) request(round uint64, ownHead block.ID) {
 	})
 }
 
+// isPending reports that no sibling has accepted the graph's last request.
+func (v *linkVerifier) isPending() bool { return v.answeredRound < v.round }
+
 func (v *linkVerifier) querySiblings() {
 	for _, peer := range v.siblings {
-		if v.answeredRound < v.round {
+		if v.isPending() {
 			peer.send(&clusterwire.HistoryQuery{Round: v.round, OwnHead: v.ownHead, LastTerm: v.Log.Last().Term})
 		}
 	}

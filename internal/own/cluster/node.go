@@ -192,6 +192,7 @@ func Open(options Options) (*Node, error) {
 	n.recovery.onStart = n.handleStart
 	n.recovery.holdGraph()
 	n.verifier = &linkVerifier{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.recovery.verifier = n.verifier
 	options.Graph.SetLinkVerifier(n.verifier.request)
 	n.record.onWritten = n.fence.announce
 	n.reportExcludedSiblings()

@@ -30,6 +30,7 @@ type recovery struct {
 	siblings  siblings
 	consensus *consensus
 	record    *recordFile
+	verifier  *linkVerifier
 	onStart   func(areSiblingsConfirmed bool)
 
 	isComplete bool
@@ -87,15 +88,17 @@ func (r *recovery) tick() {
 	}
 }
 
-// query is repeated, because a sibling can lose the uncommitted end of the log that it reported.
+// query is repeated, because a sibling can lose the uncommitted end of the log that it reported. A recovered
+// node sends it to report a discarded graph, for which a sibling that starts would wait.
 func (r *recovery) query(peer *sibling) {
-	if r.isComplete && !r.isGraphHeld() {
+	isDiscarded := r.isGraphDiscarded && (r.isGraphHeld() || r.verifier.isPending())
+	if r.isComplete && !r.isGraphHeld() && !isDiscarded {
 		return
 	}
 	// One sibling's disk must know every process, and both must know an empty replacement.
 	other := r.siblings.getOther(peer).answer
 	peer.send(&clusterwire.RecoveryQuery{
-		OwnHead: r.unverifiedHead, IsGraphDiscarded: r.isGraphDiscarded,
+		OwnHead: r.unverifiedHead, IsGraphDiscarded: isDiscarded,
 		AcceptsVolatile: other != nil && !other.IsVolatile && r.Log.Last().Index > 0,
 	})
 }

@@ -44,12 +44,15 @@ func (c *confirmer) compareHeldGraph() error {
 }
 
 // tickHeldGraph releases a graph that continues the quorum's chain while that is unconfirmed: the logs have then lost
-// published blocks, and the leader adopts them. Beside a confirmed chain, checkOwnBlocks raises the alarm.
+// published blocks, and the leader adopts them. Beside a confirmed chain, checkOwnBlocks raises the alarm. After an
+// alarm no sibling waits for the graph, also if this is a resumed process that holds only its new links.
 func (c *confirmer) tickHeldGraph() {
+	if c.alarm != "" && !c.isBarred() {
+		c.node.DiscardGraph()
+	}
 	switch {
 	case !c.node.IsGraphHeld():
 	case c.alarm != "":
-		c.node.DiscardGraph()
 		if c.node.IsLeader() {
 			c.node.YieldLeadership(c.alarm)
 		}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -451,14 +452,32 @@ func TestAlarmOfAResumedProcessNamesTheRemedy(t *testing.T) {
 }
 
 func TestNodeRestartsBesideAResumedProcessThatWithholdsItsGraph(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
+	t.Parallel()
+	for variant := range 4 {
+		appendCount, restartCount := []int{1, 5}[variant%2], 1+variant/2
+		s, lagging, restored := resumeLaggingProcess(t, appendCount)
+		s.Clock.RunFor(10 * time.Second)
+		lagging.hasLostData, lagging.isFromBeforeRestore, lagging.organization.keepsDiscardedDisks = true, true, true
+		for _, node := range restored[:restartCount] {
+			node.Kill()
+			node.Start()
+		}
+		s.waitForReads(restored...)
+		lagging.organization.appendAndWait(1)
+		if links := lagging.Core().Replica.Status().Links; len(links) > 0 {
+			t.Fatalf("%v has the links %v, expected none", lagging, links)
+		}
 	}
-	s, _, restored := resumeLaggingProcess(t, 5)
-	s.Clock.RunFor(10 * time.Second)
-	restored[0].Kill()
-	restored[0].Start()
-	if !s.Clock.RunUntil(30*time.Second, restored[0].IsReady) {
-		t.Errorf("the restarted node is not ready\n%s", s.describeNodes())
-	}
+}
+
+// waitForReads requires nodes to be ready and current within SyncTimeout.
+func (s *Simulation) waitForReads(nodes ...*Node) {
+	s.WaitUntil(SyncTimeout, "the service of reads", func() error {
+		for _, node := range nodes {
+			if !node.IsReady() || node.Core().Replica.CheckCurrent() != nil {
+				return fmt.Errorf("%v is not ready", node)
+			}
+		}
+		return nil
+	})
 }
