@@ -13,7 +13,7 @@ import (
 
 // An organization keeps within a part of its quota, so that no other node ever defers its blocks.
 const (
-	// ownLimitShare of the base ends appends. The rest is the reserve for erasures and tips.
+	// ownLimitShare of the base ends appends. The rest is the reserve for erasures, signing keys and tips.
 	ownLimitShare = 1.0 / 2
 	// maxRecordShare and maxErasureShare of the base bound the account together with the blocks that the three nodes
 	// have accepted and it has not yet paid for.
@@ -61,14 +61,18 @@ func (l *Ledger) CheckOwnQuota() error {
 }
 
 // Room is the price of the blocks that one node may accept before the own account has paid for them.
-type Room struct{ RecordBytes, ErasureBytes int64 }
+type Room struct {
+	RecordBytes, ErasureBytes int64
+	// KeyBytes is the price of a signing key, which a rotation takes from ErasureBytes.
+	KeyBytes int64
+}
 
 // GetOwnRoom returns the node's room. It is safe for concurrent use.
 func (l *Ledger) GetOwnRoom() Room {
 	if room := l.own.room.Load(); room != nil {
 		return *room
 	}
-	return Room{math.MaxInt64, math.MaxInt64}
+	return Room{RecordBytes: math.MaxInt64, ErasureBytes: math.MaxInt64}
 }
 
 // GetOwnBranchLimit returns how many fork branches the organization's tips may bring into its chain's past.
@@ -125,7 +129,7 @@ func (l *Ledger) updateOwnUsage() {
 	getRoom := func(maxShare float64) int64 {
 		return int64(max(maxShare*own.account.capacity-own.account.usedBytes, 0) / network.NodeCount)
 	}
-	l.own.room.Store(&Room{getRoom(maxRecordShare), getRoom(maxErasureShare)})
+	l.own.room.Store(&Room{getRoom(maxRecordShare), getRoom(maxErasureShare), int64(own.computeKeyCost(1))})
 	share, limitBytes := own.account.usedBytes/own.account.capacity, int64(ownLimitShare*own.account.capacity)
 	if share >= ownWarningShare && !l.own.hasWarned {
 		l.options.Logger.Warn("the organization approaches its storage quota; appends are refused at the limit",

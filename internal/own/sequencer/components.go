@@ -112,14 +112,19 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 		chain:     s.chain,
 		processID: processID,
 	}
+	reservations := &quotaReservations{
+		getTime:      s.executor.Now,
+		getSequences: func() (applied, stored uint64) { return s.chain.Head().Sequence, s.getStoreHead().Sequence },
+	}
 	s.rotator = &keyRotator{
-		member:    options.Self.Member,
-		selfIndex: options.Self.NodeIndex,
-		node:      node,
-		chain:     s.chain,
-		graph:     s.graph,
-		keyring:   options.Keyring,
-		proposer:  s.proposer,
+		member:       options.Self.Member,
+		selfIndex:    options.Self.NodeIndex,
+		node:         node,
+		chain:        s.chain,
+		graph:        s.graph,
+		keyring:      options.Keyring,
+		proposer:     s.proposer,
+		reservations: reservations,
 	}
 	s.appender = &appender{
 		member:       options.Self.Member,
@@ -130,13 +135,10 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 		keys:         keys,
 		random:       options.Random,
 		getStoreHead: s.getStoreHead,
-		reservations: &quotaReservations{
-			getTime:      s.executor.Now,
-			getSequences: func() (applied, stored uint64) { return s.chain.Head().Sequence, s.getStoreHead().Sequence },
-		},
-		proposer: s.proposer,
-		pointers: s.pointers,
-		repairer: s.repairer,
+		reservations: reservations,
+		proposer:     s.proposer,
+		pointers:     s.pointers,
+		repairer:     s.repairer,
 	}
 }
 

@@ -27,13 +27,14 @@ func (s *Sequencer) RotateKey(credential block.Credential, done func(error)) {
 
 // keyRotator proposes a new signing key once both siblings have said that they hold it.
 type keyRotator struct {
-	member    block.MemberID
-	selfIndex int
-	node      clusterNode
-	chain     *ownchain.Chain
-	graph     Graph
-	keyring   Keyring
-	proposer  *proposer
+	member       block.MemberID
+	selfIndex    int
+	node         clusterNode
+	chain        *ownchain.Chain
+	graph        Graph
+	keyring      Keyring
+	proposer     *proposer
+	reservations *quotaReservations
 	// checkUnsignedBlocks returns an error if a rotation could not be published.
 	checkUnsignedBlocks func() error
 	pending             []*rotation
@@ -69,8 +70,14 @@ func (k *keyRotator) start(request *rotation) {
 		}
 		request.awaitedNodes = append(request.awaitedNodes, nodeIndex)
 	}
-	k.pending = append(k.pending, request)
-	k.node.Broadcast(&clusterwire.KeyQuery{Key: key})
+	// A key shares the erasures' reserve, so that an organization whose appends are refused can still replace a leaked one.
+	if room := k.graph.GetQuotaRoom(); room.KeyBytes > room.ErasureBytes {
+		request.operation.fail(fmt.Errorf("%w: a signing key takes %d bytes of it, and one request may now take %d; "+
+			"wait for its refill", ErrQuotaExhausted, room.KeyBytes, room.ErasureBytes))
+	} else if k.reservations.reserve(request.operation, room.KeyBytes, room.ErasureBytes) {
+		k.pending = append(k.pending, request)
+		k.node.Broadcast(&clusterwire.KeyQuery{Key: key})
+	}
 }
 
 func (k *keyRotator) checkCredential(credential *block.Credential) error {

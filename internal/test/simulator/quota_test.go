@@ -414,3 +414,28 @@ func TestBulkErasureWaitsForTheQuotaAndThenContinues(t *testing.T) {
 		t.Errorf("the erasure fails after a refill: %v", err)
 	}
 }
+
+func TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(smallQuota)})
+	o := s.Organizations[0]
+	o.appendAndWait(1)
+	for range 200 {
+		o.RotateKey()
+		s.Clock.RunFor(50 * time.Millisecond)
+	}
+	s.WaitUntil(SyncTimeout, "the last rotation", func() error {
+		if o.isRotating {
+			return errors.New("it is pending")
+		}
+		return nil
+	})
+	s.expectOwnBlocksUndeferred(t, o)
+	excessBytes := float64(o.FindLeader().getUsage(o).UsedBytes) - float64(smallQuota.BaseBytes)/2
+	refillTime := time.Duration(excessBytes / (0.75 * float64(smallQuota.BytesPerSecond)) * float64(time.Second))
+	record := o.AppendMany(1)[0]
+	if s.Clock.RunUntil(refillTime-time.Second, record.IsAcknowledged) || refillTime < 2*time.Second ||
+		!s.Clock.RunUntil(2*time.Second, record.IsAcknowledged) {
+		t.Errorf("appends do not resume within 1 s of the refill, which takes %v", refillTime)
+	}
+}
