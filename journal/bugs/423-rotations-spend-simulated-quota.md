@@ -1,11 +1,13 @@
-# 423: a simulated run expects appends beyond the quota (a defect of the test, open)
+# 423: a simulated run expected appends beyond the quota (a defect of the test)
 
 - **Found by** a model that ran 2,000 new simulator seeds.
 - **How it showed.** In seed 3531862, one organization's appends were refused for over 10 s after the faults had ended.
 - **Cause.** The injector rotated its signing key about 90 times in 9 s, under a quota of 2 MiB. Each key costs quota, so the
-  organization refused appends, as documented, and the run's check allows no time for the refill.
-- **Fix.** None. The injector and the check are unchanged.
-- **Test.** `go test ./internal/test/simulator -run 'TestSeeds$' -seed 3531862 -seeds 1`, for as long as the random stream stays
-  the same.
-- **Failed attempts.** None.
+  organization refused appends, as documented, and the run's check allowed no time for the refill. The run also showed [bug
+  460](460-rotations-exceed-quota.md) of the product.
+- **Fix.** An organization with over 32 keys under that quota gets the time in which the documented rate refills their excess, at
+  most 16 s. Every other keeps its 10 s. The injector is unchanged.
+- **Test.** The seed, and simulator `TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill`, which requires appends to
+  resume within 1 s of the refill.
+- **Failed attempts.** The fix of bug 460 alone does not pass the seed, since keys may rightly use the account up to 7/8.
 - **Cost.** None.
