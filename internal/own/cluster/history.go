@@ -102,7 +102,6 @@ func (r *recovery) compareQueriedHead(peer *sibling, answer *clusterwire.Recover
 // compareHistories follows each answer of peer, and tells the graph what the three disks' histories imply.
 func (r *recovery) compareHistories(peer *sibling) {
 	own, answer, other := r.Log.Last(), peer.answer, r.siblings.getOther(peer).answer
-	isSameHistory := func(first, second raftlog.Position) bool { return getHistory(first.Term) == getHistory(second.Term) }
 	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
 	// A sibling in another history may itself have the old disk.
 	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead && (isHistoryShared || !r.hasData())
@@ -127,10 +126,20 @@ func (r *recovery) compareHistories(peer *sibling) {
 	} else if !r.isHeadContradicted && (isHistoryShared || isJoining || isAwaited) {
 		r.isHistoryUnverified = false
 	}
-	if other == nil || own.Index == 0 {
+	r.skipGraphOfOtherHistory()
+}
+
+func isSameHistory(first, second raftlog.Position) bool {
+	return getHistory(first.Term) == getHistory(second.Term)
+}
+
+// skipGraphOfOtherHistory ends the wait for the graph of a sibling from another history, which may hold its links for
+// good. It has the one bad disk, so the other one suffices. An empty node learns its history only with the log.
+func (r *recovery) skipGraphOfOtherHistory() {
+	own := r.Log.Last()
+	if r.findSilentSibling() != nil || own.Index == 0 {
 		return
 	}
-	// A sibling from another history may hold its links for good. It has the one bad disk, so the other one suffices.
 	for _, current := range r.siblings {
 		stale := r.siblings.getOther(current).answer
 		if isSameHistory(own, current.answer.Last) && current.answer.Last.Index > 0 && !isSameHistory(own, stale.Last) {

@@ -345,6 +345,7 @@ func (r *recovery) advance() {
 		return
 	}
 	r.isComplete = true
+	r.skipGraphOfOtherHistory()
 	r.Logger.Info("the own chain's log is recovered", "term", r.consensus.term, "last_index", r.Log.Last().Index)
 }
 

@@ -481,3 +481,46 @@ func (s *Simulation) waitForReads(nodes ...*Node) {
 		return nil
 	})
 }
+
+// wipeBesideOldDisk stops two nodes of a restored organization, and gives one an empty disk and one its earlier disk.
+func wipeBesideOldDisk(t *testing.T, appendCount int) (s *Simulation, stale *Node) {
+	t.Helper()
+	s = startScenario(t, Config{OrganizationCount: 2})
+	o, stale := s.Organizations[0], s.Organizations[0].Nodes[0]
+	snapshot := o.restoreWithoutBlocks(stale, 3)
+	o.appendAndWait(appendCount)
+	s.WaitForSync()
+	stale.RollBack(snapshot)
+	stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+	o.Nodes[1].Wipe()
+	return s, stale
+}
+
+func TestEmptyNodeRecoversBesideADiskFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	for _, appendCount := range []int{0, 1, 5} {
+		s, stale := wipeBesideOldDisk(t, appendCount)
+		o := stale.organization
+		o.Start()
+		s.Clock.RunFor(time.Second)
+		s.waitForReads(stale.listSiblings()...)
+		o.appendAndWait(1)
+		o.keepsDiscardedDisks = false
+		s.CheckFinalState()
+	}
+}
+
+// The node with the current disk sees what the one with the old disk sees, so only the operator can tell them apart.
+func TestJointRestartWithAnEmptyAndAnOldDiskContinuesOnceThatIsEmptied(t *testing.T) {
+	t.Parallel()
+	s, stale := wipeBesideOldDisk(t, 1)
+	o := stale.organization
+	o.PowerOff()
+	o.Start()
+	s.Clock.RunFor(20 * time.Second)
+	if *runsKnownIssues { // It is expected to fail.
+		s.waitForReads(stale.listSiblings()...)
+	}
+	o.keepsDiscardedDisks = false
+	s.CheckFinalState()
+}
