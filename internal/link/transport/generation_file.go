@@ -28,13 +28,19 @@ type generationFile struct {
 	stored map[network.Peer]uint64
 }
 
-// loadGenerations starts without the file if that is unreadable, since no link may depend on it.
+var errCorruptGenerations = errors.New("checksum mismatch")
+
+// loadGenerations starts without the file if that is unreadable, since no link may depend on it. It deletes a corrupt
+// one, which a node without peers would never rewrite.
 func (t *Transport) loadGenerations() {
 	if t.options.GenerationsPath == "" {
 		return
 	}
 	rows, err := readGenerations(t.options.FS, t.options.GenerationsPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, errCorruptGenerations) {
+			err = errors.Join(err, t.options.FS.Remove(t.options.GenerationsPath))
+		}
 		t.options.Logger.Warn("the peers' replaced certificates are accepted until their nodes link again",
 			"path", t.options.GenerationsPath, "error", err)
 	}
@@ -87,7 +93,7 @@ func readGenerations(filesystem vfs.FS, path string) ([]generationRow, error) {
 	}
 	size := len(data) - checksum.Size
 	if size <= 0 || binary.BigEndian.Uint32(data[size:]) != checksum.Compute(data[:size]) {
-		return nil, errors.New("checksum mismatch")
+		return nil, errCorruptGenerations
 	}
 	rows := make([]generationRow, size/binary.Size(generationRow{}))
 	_, err = binary.Decode(data[:size], binary.BigEndian, rows)

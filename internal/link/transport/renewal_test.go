@@ -145,6 +145,17 @@ func TestPeerRefusesAReplacedCertificateAfterItsRestart(t *testing.T) {
 	}
 }
 
+func TestStartWithoutPeersDeletesCorruptGenerations(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "generations")
+	if err := os.WriteFile(path, []byte("corrupt"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startNode(t, makePeer(2, 0), func(options *Options) { options.FS, options.GenerationsPath = vfs.Default, path })
+	if err := CheckGenerations(vfs.Default, path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the check gives error %v, expected a missing file", err)
+	}
+}
+
 func TestRestartedPeerKeepsAGenerationInItsFuture(t *testing.T) {
 	path, renewed, start := filepath.Join(t.TempDir(), "generations"), makePeer(1, 0), time.Now().Add(48*time.Hour)
 	data := encodeGenerations(map[network.Peer]uint64{renewed: uint64(start.UnixNano())})
