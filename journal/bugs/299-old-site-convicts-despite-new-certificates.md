@@ -13,6 +13,9 @@
   the tester's script.
 - **Failed attempts.** None. Spreading each node's generation to all members was rejected: a new node would have to refuse every
   link until it had heard of all, and the old site would still acknowledge appends.
-- **Cost.** One more handshake every 3 to 4.5 s for each peer that answers but has no mesh link. An old site whose first contact
-  is a node that has not yet linked to its successor still convicts. A peer knows a certificate only from a link since its own
-  start.
+- **Cost.** One more handshake every 3 to 4.5 s for each peer that answers but has no mesh link. Each peer's certificate is
+  stored in `peer-generations`, since a restart at first made the node forget it (`TestRestartedPeerReportsALaterCertificate`).
+- **What stays open.** An old site whose first contact is a node that has not yet linked to its successor still convicts
+  (`old_site_reaches_new_disk_first.py` in `testdata/known-issues`). If that node is all that it reaches, both see what they see at
+  the end of an ordinary partition, where P3 requires the blocks to spread. Asking the other peers first would delay every such end,
+  and help only while they are reachable.

@@ -3,10 +3,12 @@ package transport
 import (
 	"bytes"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -29,6 +31,27 @@ func TestRefusedNodeLearnsOfItsLaterCertificateFromAPeer(t *testing.T) {
 
 	old.SetDocumentTargets([]Target{{Peer: peer.options.Self, Address: peer.getAddress(), IsPeer: true}})
 	if await(t, reported) != string(successor.certificate.Load().Certificate[0]) {
+		t.Error("the reported certificate is not the successor's")
+	}
+}
+
+func TestRestartedPeerReportsALaterCertificate(t *testing.T) {
+	self, path, reported := makePeer(1, 0), filepath.Join(t.TempDir(), "generations"), ""
+	useFile := func(options *Options) { options.FS, options.GenerationsPath = vfs.Default, path }
+	old := startNode(t, self, func(options *Options) {
+		options.OnLaterCertificate = func(_ uint64, encoding string) { reported = encoding }
+	})
+	successor, peer := startNode(t, self), startNode(t, makePeer(2, 0), useFile)
+	successor.installCertificate(t, time.Now(), time.Now().Add(time.Hour))
+	peer.SetTargets([]Target{{Peer: self}})
+	successor.SetTargets([]Target{peer.getTarget()})
+	await(t, peer.mesh.opened)
+	successor.Close()
+	peer.Close()
+
+	peer = startNode(t, makePeer(2, 0), useFile)
+	old.queryCertificate(peer.options.Self, peer.getAddress())
+	if reported != string(successor.certificate.Load().Certificate[0]) {
 		t.Error("the reported certificate is not the successor's")
 	}
 }

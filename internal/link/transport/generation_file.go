@@ -1,31 +1,37 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"maps"
 	"sync"
 
-	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// generationRow is one node of another organization. The file has these rows, and then their checksum.
-type generationRow struct {
-	Member     block.MemberID
-	NodeIndex  uint8
-	Generation uint64
+// generationsHeader begins the file. A row for each node of another organization follows, and then a checksum. A row
+// is the member ID, the node index in one byte, the big-endian generation, and the certificate with its length. An
+// earlier format has neither the header nor certificates.
+const generationsHeader = "lace-peer-generations/2\n"
+
+// storedCertificate is the latest certificate of a node. Its encoding is empty if an earlier format lacked it.
+type storedCertificate struct {
+	generation uint64
+	encoding   string
 }
 
-// generationFile keeps Transport.generations across restarts. The cluster stores those of the siblings.
+// generationFile keeps Transport.generations and Transport.certificates across restarts. The cluster stores those of
+// the siblings.
 type generationFile struct {
 	// mutex is held during a write, and guards stored.
 	mutex  sync.Mutex
-	stored map[network.Peer]uint64
+	stored map[network.Peer]storedCertificate
 }
 
 var errCorruptGenerations = errors.New("checksum mismatch")
@@ -44,13 +50,13 @@ func (t *Transport) loadGenerations() {
 		t.options.Logger.Warn("the peers' replaced certificates are accepted until their nodes link again",
 			"path", t.options.GenerationsPath, "error", err)
 	}
-	for _, row := range rows {
-		t.generations[network.Peer{Member: row.Member, NodeIndex: int(row.NodeIndex)}] = row.Generation
+	for peer, row := range rows {
+		t.generations[peer], t.certificates[peer] = row.generation, []byte(row.encoding)
 	}
-	t.generationFile.stored = maps.Clone(t.generations)
+	t.generationFile.stored = rows
 }
 
-// storeGenerations rewrites the file if a generation has changed. After a failure, the next link repeats it.
+// storeGenerations rewrites the file if a certificate has changed. After a failure, the next link repeats it.
 func (t *Transport) storeGenerations() {
 	file := &t.generationFile
 	if t.options.GenerationsPath == "" {
@@ -58,10 +64,14 @@ func (t *Transport) storeGenerations() {
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
+	current := map[network.Peer]storedCertificate{}
 	t.mutex.Lock()
-	current := maps.Clone(t.generations)
+	for peer, generation := range t.generations {
+		if peer.Member != t.options.Self.Member {
+			current[peer] = storedCertificate{generation, string(t.certificates[peer])}
+		}
+	}
 	t.mutex.Unlock()
-	maps.DeleteFunc(current, func(peer network.Peer, _ uint64) bool { return peer.Member == t.options.Self.Member })
 	if maps.Equal(current, file.stored) {
 		return
 	}
@@ -72,10 +82,12 @@ func (t *Transport) storeGenerations() {
 	file.stored = current
 }
 
-func encodeGenerations(generations map[network.Peer]uint64) (data []byte) {
-	for peer, generation := range generations {
-		// A row has a fixed size, so this cannot fail.
-		data, _ = binary.Append(data, binary.BigEndian, generationRow{peer.Member, uint8(peer.NodeIndex), generation})
+func encodeGenerations(rows map[network.Peer]storedCertificate) []byte {
+	data := []byte(generationsHeader)
+	for peer, row := range rows {
+		data = append(append(data, peer.Member[:]...), byte(peer.NodeIndex))
+		data = binary.BigEndian.AppendUint64(data, row.generation)
+		data = append(binary.AppendUvarint(data, uint64(len(row.encoding))), row.encoding...)
 	}
 	return binary.BigEndian.AppendUint32(data, checksum.Compute(data))
 }
@@ -86,7 +98,7 @@ func CheckGenerations(filesystem vfs.FS, path string) error {
 	return err
 }
 
-func readGenerations(filesystem vfs.FS, path string) ([]generationRow, error) {
+func readGenerations(filesystem vfs.FS, path string) (map[network.Peer]storedCertificate, error) {
 	data, err := durable.ReadFile(filesystem, path)
 	if err != nil {
 		return nil, err
@@ -95,7 +107,20 @@ func readGenerations(filesystem vfs.FS, path string) ([]generationRow, error) {
 	if size <= 0 || binary.BigEndian.Uint32(data[size:]) != checksum.Compute(data[:size]) {
 		return nil, errCorruptGenerations
 	}
-	rows := make([]generationRow, size/binary.Size(generationRow{}))
-	_, err = binary.Decode(data[:size], binary.BigEndian, rows)
-	return rows, err
+	data, hasCertificates := bytes.CutPrefix(data[:size], []byte(generationsHeader))
+	rows := map[network.Peer]storedCertificate{}
+	for input := binenc.NewReader(data); len(input.Rest()) > 0; {
+		var peer network.Peer
+		input.ReadInto("member ID", peer.Member[:])
+		peer.NodeIndex = int(input.ReadUint8("node index"))
+		row := storedCertificate{generation: input.ReadUint64("generation")}
+		if hasCertificates {
+			row.encoding = string(input.ReadPrefixed("certificate", len(data)))
+		}
+		if err := input.Err(); err != nil {
+			return nil, err
+		}
+		rows[peer] = row
+	}
+	return rows, nil
 }

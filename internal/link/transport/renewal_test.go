@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/generation"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -136,7 +138,7 @@ func TestPeerRefusesAReplacedCertificateAfterItsRestart(t *testing.T) {
 	}
 
 	// Damage must not keep a valid certificate out.
-	damaged := encodeGenerations(map[network.Peer]uint64{renewed: uint64(time.Now().UnixNano())})
+	damaged := encodeGenerations(map[network.Peer]storedCertificate{renewed: {generation: uint64(time.Now().UnixNano())}})
 	damaged[len(damaged)-1] ^= 1
 	for name, data := range map[string][]byte{"damaged": damaged, "empty": nil} {
 		if err := errors.Join(os.WriteFile(path, data, 0o600), dialWithOldCertificate()); err != nil {
@@ -158,7 +160,9 @@ func TestStartWithoutPeersDeletesCorruptGenerations(t *testing.T) {
 
 func TestRestartedPeerKeepsAGenerationInItsFuture(t *testing.T) {
 	path, renewed, start := filepath.Join(t.TempDir(), "generations"), makePeer(1, 0), time.Now().Add(48*time.Hour)
-	data := encodeGenerations(map[network.Peer]uint64{renewed: uint64(start.UnixNano())})
+	// This is the earlier format, without certificates.
+	data := binary.BigEndian.AppendUint64(append(renewed.Member[:], 0), uint64(start.UnixNano()))
+	data = binary.BigEndian.AppendUint32(data, checksum.Compute(data))
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -146,7 +146,7 @@ type Transport struct {
 	links  map[endpoint]*link // the newest link of each endpoint
 	// generations has the latest certificate with which each node has opened a link.
 	generations map[network.Peer]uint64
-	// certificates has the encodings of those that have opened one since the start.
+	// certificates has their encodings.
 	certificates map[network.Peer][]byte
 }
 
