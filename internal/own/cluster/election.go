@@ -50,7 +50,7 @@ type election struct {
 	// silentTicks count from the last message of the leader or, at the leader, of a follower.
 	silentTicks        int
 	ticksUntilCampaign int
-	// leaderlessTermCount counts the terms since the last that had a leader.
+	// leaderlessTermCount counts the terms with a vote of this node since the last that had a leader.
 	leaderlessTermCount int
 	hasResigned         bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
@@ -203,7 +203,10 @@ func (e *election) handleLeaderChange(isNewTerm bool) {
 	} else if isNewTerm {
 		// Votes need an fsync. A campaign that starts before a slow one ends would discard its vote every time.
 		e.ticksUntilCampaign = leaseTicks<<min(e.leaderlessTermCount, maxElectionBackoff) + e.Random.IntN(leaseTicks)
-		e.leaderlessTermCount++
+		// A term without a vote, such as that of a sibling's recovery, shows no slow fsync.
+		if _, vote := e.Log.GetVote(); vote != raft.None {
+			e.leaderlessTermCount++
+		}
 	}
 }
 
