@@ -120,7 +120,13 @@ func (r *recovery) compareHistories(peer *sibling) {
 	awaitsOwnLog := func(sibling *clusterwire.RecoveryAnswer) bool {
 		return sibling != nil && sibling.Last.Index > 0 && getHistory(sibling.Term) == getHistory(own.Term)
 	}
-	isAwaited := awaitsOwnLog(answer) && awaitsOwnLog(other)
+	// An empty sibling outvotes nothing, so beside it the other one must hold no entry that this log would replace.
+	isCopyBesideEmpty := func(copying, empty *clusterwire.RecoveryAnswer) bool {
+		isPrefix, _ := r.holdsEntry(copying.Last) // An unreadable entry proves nothing.
+		return isPrefix && awaitsOwnLog(copying) && empty.Last.Index == 0
+	}
+	isAwaited := awaitsOwnLog(answer) && awaitsOwnLog(other) ||
+		other != nil && (isCopyBesideEmpty(answer, other) || isCopyBesideEmpty(other, answer))
 	if answer.HasOwnHead || !r.isHeadContradicted && areBothEmpty {
 		r.releaseGraph()
 	} else if !r.isHeadContradicted && (isHistoryShared || isJoining || isAwaited) {

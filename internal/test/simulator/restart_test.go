@@ -72,3 +72,33 @@ func TestOnlyNodeWithTheLogOfAHistoryStartsOnceItsSiblingsHaveItsTerm(t *testing
 	s.WaitUntilReady()
 	s.CheckFinalState()
 }
+
+func TestOnlyCompleteLogStartsBesideAPartialCopyAndAnEmptyNode(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	copying, empty := o.Nodes[1], o.Nodes[2]
+	for range 8 {
+		record := o.NewRecord(600 << 10)
+		o.Append(record)
+		s.WaitForAcknowledgment(record)
+	}
+	o.RestoreAll(o.takeMarkedBackup()) // The large records now belong to an earlier history.
+	o.Start()
+	s.WaitUntilReady()
+	o.appendAndWait(1)
+	s.WaitForSync()
+
+	s.cluster.SetBandwidth(1 << 20)
+	copying.Wipe()
+	copying.Start()
+	if !s.Clock.RunUntil(SyncTimeout, func() bool { return copying.Core().Sequencer.Status().Head.Sequence > 2 }) {
+		t.Fatalf("%v copies nothing", copying)
+	}
+	o.PowerOff()
+	s.cluster.SetBandwidth(0)
+	empty.Wipe()
+	o.Start()
+	s.WaitUntilReady()
+	s.CheckFinalState()
+}
