@@ -15,9 +15,6 @@ import (
 // ReserveName is the file that holds the reserve.
 const ReserveName = "RESERVE"
 
-// IsReserveName reports whether a file of the data directory holds only space.
-func IsReserveName(name string) bool { return name == ReserveName || name == StartReserveName }
-
 const (
 	// The reserve doubles within these bounds as the data grows. A repair copies a segment of the graph, 32 MiB,
 	// and package diskspace divides the rest.
@@ -83,16 +80,24 @@ func (r *Reserve) growWithData() {
 		return
 	}
 	var dataBytes uint64
-	// A file that disappears meanwhile only makes the estimate smaller. The slash follows a symbolic link.
-	_ = filepath.Walk(r.directory+"/", func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && !IsReserveName(info.Name()) {
-			dataBytes += uint64(info.Size())
-		}
-		if dataBytes >= maxReserveBytes {
-			return fs.SkipAll
-		}
-		return nil
-	})
+	// Any other directory can be the mount point of an archive that hangs.
+	for _, name := range []string{Own, Graph, Membership, API} {
+		// A file that disappears meanwhile only makes the estimate smaller.
+		_ = fs.WalkDir(os.DirFS(r.directory), name, func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+			case dataBytes >= maxReserveBytes:
+				return fs.SkipAll
+			case entry.IsDir() && path != name && name != API:
+				return fs.SkipDir
+			case entry.Type().IsRegular():
+				if info, err := entry.Info(); err == nil {
+					dataBytes += uint64(info.Size())
+				}
+			}
+			return nil
+		})
+	}
 	for r.expectedBytes < min(2*dataBytes, maxReserveBytes) {
 		r.expectedBytes *= 2
 	}

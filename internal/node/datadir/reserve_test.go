@@ -7,6 +7,12 @@ import (
 	"testing"
 )
 
+func writeData(directory string, byteCount uint64) error {
+	return errors.Join(
+		os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, "data"), make([]byte, byteCount), 0o600),
+	)
+}
+
 func TestReserveIsReleasedOnAFullDiskAndReturnsWithTheSpace(t *testing.T) {
 	const mebibyte = 1 << 20
 	directory := t.TempDir()
@@ -33,7 +39,7 @@ func TestReserveIsReleasedOnAFullDiskAndReturnsWithTheSpace(t *testing.T) {
 		{5 * mebibyte, 31 * mebibyte, 8 * mebibyte},
 		{5 * mebibyte, 32 * mebibyte, 16 * mebibyte},
 	} {
-		if err := os.WriteFile(filepath.Join(directory, "data"), make([]byte, step.dataBytes), 0o600); err != nil {
+		if err := writeData(filepath.Join(directory, Own), step.dataBytes); err != nil {
 			t.Fatal(err)
 		}
 		freeBytes = step.freeBytes
@@ -79,11 +85,21 @@ func TestStartReserveServesSeveralStartsAndReturnsWithTheSpace(t *testing.T) {
 
 func TestReserveGrowsWithTheDataBehindASymbolicLink(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "link")
-	err := errors.Join(
-		os.Symlink(t.TempDir(), directory), os.WriteFile(filepath.Join(directory, "data"), make([]byte, 5<<20), 0o600),
-	)
+	err := errors.Join(os.Symlink(t.TempDir(), directory), writeData(filepath.Join(directory, API, "access"), 5<<20))
 	measured, updateErr := NewReserve(directory, func() (uint64, uint64, error) { return 1 << 30, 1 << 40, nil }).Update()
 	if err = errors.Join(err, updateErr); err != nil || measured.ReserveBytes != 16<<20 {
 		t.Errorf("the reserve has %d bytes, expected 16 MiB; the error is %v", measured.ReserveBytes, err)
+	}
+}
+
+// Another directory can be the mount point of an archive that hangs.
+func TestReserveIgnoresDirectoriesThatAreNotTheNodes(t *testing.T) {
+	for _, name := range []string{".", "archive", Graph + "/archive"} {
+		directory := t.TempDir()
+		err := writeData(filepath.Join(directory, name), 5<<20)
+		measured, updateErr := NewReserve(directory, func() (uint64, uint64, error) { return 1 << 30, 1 << 40, nil }).Update()
+		if err = errors.Join(err, updateErr); err != nil || measured.ReserveBytes != minReserveBytes {
+			t.Errorf("with a file in %q the reserve has %d bytes; the error is %v", name, measured.ReserveBytes, err)
+		}
 	}
 }

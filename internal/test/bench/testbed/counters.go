@@ -88,7 +88,8 @@ func (c *Counters) addTraffic(metrics []byte) error {
 func (n *Node) MeasureStoredBytes() (byteCount int64) {
 	// A file or directory that the node removes during the walk counts as empty.
 	_ = filepath.Walk(n.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && !datadir.IsReserveName(info.Name()) {
+		if err == nil && info.Mode().IsRegular() && info.Name() != datadir.ReserveName &&
+			info.Name() != datadir.StartReserveName {
 			byteCount += info.Size()
 		}
 		return nil
