@@ -25,11 +25,12 @@ func (r *Roster) VerifyCredential(credential *block.Credential) error {
 	return nil
 }
 
-// HasVoidRootKey reports whether only amendments without effect make the root key of credential valid.
+// HasVoidRootKey reports whether neither the genesis nor an amendment in effect gives the root key of credential.
 // A reader who has just Amendments cannot verify a block under that credential.
 func (r *Roster) HasVoidRootKey(credential *block.Credential) bool {
-	member, isKnown := r.Member(credential.Member)
-	return isKnown && (member.HasVoidAdmission || slices.Contains(member.voidRootKeys, credential.RootKey))
+	member := r.memberByID[credential.Member]
+	return !member.hasRootKey(credential.RootKey) || member.HasVoidAdmission ||
+		slices.Contains(member.voidRootKeys, credential.RootKey)
 }
 
 // VerifyCredentials is VerifyCredential for each of credentials. It verifies one signature if a root key is unknown,

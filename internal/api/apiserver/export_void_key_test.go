@@ -71,8 +71,16 @@ func (f *fixture) exposeProposalTo(proposer, party int) *block.Disclosure {
 	return record.Disclose(f.chains[proposer].Head(), block.PartTerms)
 }
 
+// useUnacceptedRootKey is useVoidRootKey for a member that has lost the signing key for the acceptance.
+func (f *fixture) useUnacceptedRootKey() int {
+	index := f.useVoidRootKey()
+	f.voidUpdates()
+	return index
+}
+
 var voidKeyCases = map[string]func(*fixture) int{
 	"admission": (*fixture).addVoidMember, "root key": (*fixture).useVoidRootKey,
+	"unaccepted root key": (*fixture).useUnacceptedRootKey,
 }
 
 func TestExportUnderAVoidKeyIsValidOrRefused(t *testing.T) {
@@ -83,6 +91,7 @@ func TestExportUnderAVoidKeyIsValidOrRefused(t *testing.T) {
 		"proposer without admission":  {(*fixture).addVoidMember, true, true},
 		"party without admission":     {(*fixture).addVoidMember, false, false},
 		"proposer with void root key": {(*fixture).useVoidRootKey, true, true},
+		"party with unaccepted key":   {(*fixture).useUnacceptedRootKey, false, true},
 		"party with void root key":    {(*fixture).useVoidRootKey, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
