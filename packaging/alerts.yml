@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           action: Restart or replace the node. Appends stop if a second node fails or restarts.
 
+      - alert: LaceSiblingMissing
+        # It covers a node whose target discovery has dropped, and a cut link.
+        expr: min by (job) (lace_links{kind="sibling"}) < 2 unless on (job) up{job="lace"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A node lacks a link to a sibling.
+          action: Run lace status. Start the missing node, or restore the network between the nodes.
+
       - alert: LaceAllNodesDown
         # Stopped nodes export no metric, so no other critical alert can fire. Discovery may also drop their targets.
         expr: max by (job) (up{job="lace"}) == 0 or absent(up{job="lace"})

@@ -166,3 +166,14 @@ tests:
         exp_samples: &all_down
           - { labels: 'ALERTS{alertname="LaceAllNodesDown",alertstate="firing",job="lace",severity="critical"}', value: 1 }
       - { expr: 'ALERTS{severity="critical",alertstate="firing"}', eval_time: 30m, exp_samples: *all_down }
+
+  - name: a dead node raises an alert after its target is removed, and a short restart does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lace",instance="a"}', values: 1x20 }
+      - { series: 'lace_links{job="lace",instance="a",kind="sibling"}', values: 2x3 1 2x4 1x10 }
+    promql_expr_test:
+      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[9m])', eval_time: 9m, exp_samples: [] }
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 12m
+        exp_samples: [{ labels: 'ALERTS{alertname="LaceSiblingMissing",alertstate="firing",job="lace",severity="warning"}', value: 1 }]
