@@ -116,6 +116,14 @@ groups:
           summary: The organization is convicted or revoked.
           action: Run lace status for the reason.
 
+      - alert: LaceReloadFailed
+        expr: lace_reload_failed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has refused its new certificates, keys or tokens, and uses the earlier ones."
+          action: Correct the file that lace status names, and reload. A restart would use the refused files.
+
       - alert: LaceRetiredKeyPresent
         expr: lace_removable_signing_keys > 0
         for: 15m

@@ -177,3 +177,13 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 12m
         exp_samples: [{ labels: 'ALERTS{alertname="LaceSiblingMissing",alertstate="firing",job="lace",severity="warning"}', value: 1 }]
+
+  - name: a failed reload raises an alert until one succeeds
+    interval: 1m
+    input_series:
+      - { series: 'lace_reload_failed{job="lace",instance="a"}', values: 1x5 0x5 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceReloadFailed",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'count(ALERTS{alertname="LaceReloadFailed"})', eval_time: 8m, exp_samples: [] }

@@ -117,6 +117,10 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
 		status.Problems = strings.Split(err.Error(), "\n")
 	}
+	if failure := i.node.reloadFailure.Load(); failure != nil {
+		status.Problems = append(status.Problems, "the last reload failed, so the earlier credentials stay in use: "+
+			strings.ReplaceAll((*failure).Error(), "\n", "; "))
+	}
 	if i.node.space.budget.IsLow() {
 		status.Problems = append(status.Problems,
 			"the disk is full: the node stores no blocks of other members, and appends need two nodes with space")
@@ -145,9 +149,10 @@ func describeWait(waitingFor string) error {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	setup := n.setup.Load()
 	snapshot := metrics.Snapshot{
-		IsDiskFull:    n.space.budget.IsLow(),
-		LongStepCount: n.watchdog.CountLongSteps(),
-		Self:          setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
+		HasReloadFailed: n.reloadFailure.Load() != nil,
+		IsDiskFull:      n.space.budget.IsLow(),
+		LongStepCount:   n.watchdog.CountLongSteps(),
+		Self:            setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.GetAPICertificateExpiry(),
 	}
 	if opened := n.instance.Load(); opened != nil {

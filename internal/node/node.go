@@ -56,8 +56,10 @@ type node struct {
 	portLimits apiport.Limits
 
 	reloadMutex sync.Mutex
-	setup       atomic.Pointer[Setup]
-	tokens      auth.Authenticator
+	// reloadFailure is the error of the last reload, or nil.
+	reloadFailure atomic.Pointer[error]
+	setup         atomic.Pointer[Setup]
+	tokens        auth.Authenticator
 	// signingKeyError is the result of the last probe of the current signing key.
 	signingKeyError atomic.Pointer[error]
 

@@ -32,9 +32,11 @@ func (n *node) reload() error {
 		err = n.applySetup(setup)
 	}
 	if err != nil {
+		n.reloadFailure.Store(&err)
 		n.logger.Error("reload failed", "error", err)
 		return err
 	}
+	n.reloadFailure.Store(nil)
 	n.logger.Info("reloaded credentials", "mesh_certificate_expiry", setup.MeshCertificate.Leaf.NotAfter,
 		"api_certificate_expiry", setup.GetAPICertificateExpiry(),
 		"signing_key_count", len(setup.Keyring.Credentials()), "token_count", len(setup.Tokens))

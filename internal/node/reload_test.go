@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"math/big"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/signer"
@@ -70,4 +73,27 @@ func TestAPICertificateExpiresWithItsIntermediate(t *testing.T) {
 	if expiry := setup.GetAPICertificateExpiry(); !expiry.Equal(template.NotAfter) {
 		t.Errorf("the expiry is %v, expected %v", expiry, template.NotAfter)
 	}
+}
+
+// A reload by signal has no other result.
+func TestFailedReloadIsReportedUntilOneSucceeds(t *testing.T) {
+	organization, configs := createOrganization(t)
+	startNode(t, configs[0], nil)
+	monitoringURL, tokensPath := organization.Nodes[0].MonitoringURL, configs[0].API.Tokens
+	waitForAnswer(t, monitoringURL+"/readyz", "ok storage")
+	first := openClient(t, organization.Profile).Node(0)
+	expectReport := func(metric string, hasFailed bool) {
+		_, reloadErr := first.Reload(t.Context(), &lacev1.ReloadRequest{})
+		status, err := first.GetStatus(t.Context(), &lacev1.GetStatusRequest{})
+		requireNoError(t, err)
+		problems := strings.Join(status.GetProblems(), "\n")
+		if (reloadErr != nil) != hasFailed || strings.Contains(problems, "the last reload failed") != hasFailed {
+			t.Fatalf("reload returns %v, and the problems are %q; expected a failure: %t", reloadErr, problems, hasFailed)
+		}
+		waitForAnswer(t, monitoringURL+"/metrics", metric)
+	}
+	requireNoError(t, os.Rename(tokensPath, tokensPath+".moved"))
+	expectReport("lace_reload_failed 1", true)
+	requireNoError(t, os.Rename(tokensPath+".moved", tokensPath))
+	expectReport("lace_reload_failed 0", false)
 }

@@ -6,7 +6,6 @@ The other side passes `change-governors`, which wins the vote. --control omits t
 
 from root_key_helper import *
 
-
 with Network(5, is_proxied=True, is_started=False) as network:
     configure_amendments(network)
     network.start_nodes(network.nodes)

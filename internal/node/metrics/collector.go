@@ -65,6 +65,7 @@ func (e emitter) collectNode(s *Snapshot) {
 	const expiryName, expiryHelp = "certificate_expiry_timestamp_seconds", "When the node's certificate expires."
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")
 	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
+	e.emitFlag("reload_failed", "Whether the last reload of the credentials failed.", s.HasReloadFailed)
 	e.emitFlag("archive_failed", "Whether the archive hangs, is full or is not mounted.",
 		s.Core != nil && s.Core.Store.ArchiveErr() != nil)
 	e.emitFlag("disk_full", "Whether the node has released its reserve, and stores no more blocks.", s.IsDiskFull)
