@@ -145,6 +145,7 @@ func (s *site) renewCertificates() {
 			}
 			return nil
 		})
+		g.run(title, 3, s.workstation)
 	}
 }
 
