@@ -12,9 +12,11 @@ holders of a reference, the recorded traces, and restores beside a stopped or la
 | simulator `TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences` | No charge for references to a flood | Half a base for all honest members together, and still none for tips | A reference [is sponsored](allowances.md) by design. 14 of 16 seeds charge something, at most 0.24 of a base |
 | replica `TestSiblingsTakeABacklogWhileItStillArrives` | A backlog of 10 s | 25 s | Three fetches overlap only if the first lasts. `TestBacklogEntersThroughAFollowerThatServesBothSiblings` keeps the 10 s |
 | The simulator's restores | Also when only a replaced machine held the last blocks | The same, but only if two nodes of an honest peer hold all that has left the member | That skips 28 of 140 restores in 400 seeds. Accepting one node added none; `TestRestoreWaitsForTheOnlyNodeWithItsLastBlock` has that case |
+| The simulator's wait for clients | 10 s | Up to 16 s more for an organization with over 32 keys under the small quota | The manual lets keys stop appends until the refill ([423](bugs/423-rotations-spend-simulated-quota.md)) |
 | The race step of CI | All seeds and offsets | `-short` | `go test ./...` keeps them all |
 
 ## Tests that passed without their fix
 
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have
 assertions: the API's call of the search for answers to a record with terms (167), and the note that `lace erase` prints (373).
+Two rules of the fix of 425 had no test either, and the tests of 417 and 420 had each replaced an earlier case, which is back.

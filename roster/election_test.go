@@ -190,6 +190,18 @@ func TestOldSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 	}
 }
 
+func TestKeyThatAnEarlierReleaseHasRevokedCannotCompleteARevocation(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	genesis := consortium.Roster
+	removal := must(genesis.Propose(newRevocation(4)))
+	removal.Version = 0
+	members := settle(genesis, signProposal(removal, 0, 1, 2))
+	// Two of the four governors in office sign, with the revoked key.
+	expectRevoked(t, applyAll(members, signAs(genesis, newRevocation(0), 2, 3, 4)), 4)
+}
+
 func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
 	genesis := consortium.Roster
 	first := signAs(genesis, newRevocation(4), 0, 1, 2)

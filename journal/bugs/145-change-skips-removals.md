@@ -1,4 +1,4 @@
-# A change of governors takes over by skipping late removals
+# 145: a change of governors takes over by skipping late removals (open under a legacy authority)
 
 **Found by.** A model that designed the rules, with a unit test.
 
@@ -14,4 +14,5 @@ revocation. It became the authority, and voided the others.
 
 **Failed attempts.** None.
 
-**Cost.** Each late removal causes one more vote per member, of 32 more bytes. The hole remains under a legacy authority.
+**Cost.** Each late removal causes one more vote per member, of 32 more bytes. The hole remains under a legacy authority,
+until the next change of governors: `legacy_removal_lets_revoked_key_govern.py` in `testdata/known-issues`.

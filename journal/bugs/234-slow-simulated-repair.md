@@ -8,8 +8,9 @@
   Segments are repaired one at a time, each in four jobs (read, the neighbor's read, fill, rewrite), so 25 took the 10 s.
 - **Fix.** None. The time is proportional to the damage, and readiness has to wait for it, since it is the signal that the next
   disk may fail.
-- **Test.** simulator `TestManyDamagedSegmentsAreRepairedInTimeOnASlowDisk`, which `testdata/known-issues` runs and expects to
-  fail. The seed itself now draws other faults, and passes for that reason only.
+- **Test.** simulator `TestManyDamagedSegmentsAreRepairedInTimeOnASlowDisk`, which
+  `testdata/known-issues/many_damaged_segments_repair_slowly.py` runs and expects to fail.
+  The seed itself now draws other faults, and passes for that reason only.
 - **Failed attempts.** Rejected on paper: joining three of the jobs would halve the simulated time, but saves a real disk no
   fsync. Concurrent repairs take about 170 MiB each with real segments, against a limit of 448 MiB.
 - **Cost.** None.

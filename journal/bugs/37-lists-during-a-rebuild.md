@@ -17,3 +17,4 @@
 - **Cost.** During a reevaluation a list by state can return empty pages with `has_more`, and erasures have `may_repeat`. After a
   conviction a watch passes all of that member's decisions before later changes. A node that rebuilds its file still answers
   `unavailable`, since any page or change could be incomplete; its siblings serve.
+- **Expected failure.** `list_is_unavailable_during_rebuild.py` in `testdata/known-issues`.

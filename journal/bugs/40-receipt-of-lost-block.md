@@ -15,3 +15,5 @@ lost. A receipt that waited for a peer would stop appends in a partition, agains
 
 **What holds.** A receipt is safe once any node of an honest peer has stored its block ([233](233-simulated-restore-forks.md)). An export waits until two nodes of a peer hold its blocks ([55](55-restore-forks-exported-block.md)), so it cannot convict
 while that peer is honest and reports. Applications should pass on exports, not receipts.
+
+**Expected failure.** `restore_signs_receipt_sequence_again.py` in `testdata/known-issues`.

@@ -29,3 +29,5 @@ the records that read as `lost` before they retry. The same argument holds for a
 metadata has the lost time of the append, and an erasure must destroy the salts for good. A proposal's random tag could be a keyed hash
 of its key at no cost in bytes. That covers no plain append, and the only secret that every backup has is the salt of the first record
 ([174](174-erasure-of-lost-record.md)), whose holders could then test guesses of every proposal's key.
+
+**Expected failure.** `retry_after_restore_creates_second_block.py` in `testdata/known-issues`.

@@ -23,6 +23,8 @@ own blocks that no member points to, as `lace restore` does, so that snapshots f
 not convict. But snapshots of three moments can have a block in one graph and not in the two logs that win the election. It is adopted now,
 and would then be signed again, which takes one restore where the other case takes two.
 
+**Expected failure.** `volume_snapshot_restore_forks_chain.py` in `testdata/known-issues`.
+
 ## A peer that was admitted after the backup
 
 **How it showed.** Only a member admitted after the backup held the last blocks, and it was running. The restored nodes refused it as

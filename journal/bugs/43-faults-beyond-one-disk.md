@@ -4,7 +4,8 @@
   processes.
 - **Fix.** None is possible under the assumptions of [bug 10](10-dead-partner.md), whose terms are used here.
 - **Test.** The model's variant "a disk fails while a replaced partner runs" loses a commit. Each of the three has a simulator
-  scenario in `second_fault_test.go`, which `testdata/known-issues` runs and expects to fail.
+  scenario in `second_fault_test.go`, which `testdata/known-issues` runs and expects to fail:
+  `replaced_machine_forks_with_rolled_back_partner.py`, `override_at_rolled_back_node_loses_record.py` and `two_lost_disks_lose_record.py`.
 - **Failed attempts.** None in code.
 - **Cost.** None.
 

@@ -14,3 +14,4 @@
   backups, and whoever can append could still test a guess by retrying. Generated keys are not affected.
 - **Cost.** Over 40 bytes per required approval. Cancelling a proposal without a rule looks up every member's answer, like a
   commit.
+- **Expected failure.** `erased_record_keeps_hash_of_its_key.py` in `testdata/known-issues`.
