@@ -21,6 +21,8 @@ key, and the scan tries the secrets of all keys that the node has. It waits whil
 
 **Rejected.** A tag from the block's hash would need no secret, but would tell every member which record was erased. A rotation could
 carry the old secret, encrypted under the new key, but every rotation would then show an unreadable tag in audits, and a lost key has none to pass on.
+Erasing the record again under the new key works, as a run on real processes showed. A rotation does not do that by itself: it would
+have to search the chain and append any number of blocks, and a second bootstrap loses the list of those records.
 
 **Tests.** sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`, which destroys the key,
 `TestErasureOfALostRecordSurvivesWithoutACommonFirstRecord` and `TestRestoreRepeatsErasuresOnceTheSigningKeyWorks`; endtoend
