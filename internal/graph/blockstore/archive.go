@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/pagecache"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // archiveMarkerName is an empty local file, which shows that the archive directory has existed.
@@ -64,6 +67,9 @@ func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
 		if hasCopied, err = s.archiveSegment(number, loadedAt); err != nil {
 			hasCopied, err = false, fmt.Errorf("move segment %d to the archive: %w", number, err)
 		}
+	}
+	if err == nil && !hasCopied {
+		err = s.files.probeArchive()
 	}
 	s.archiveFailure.Store(&err)
 	return hasCopied, err
@@ -172,6 +178,26 @@ func (f *fileSet) checkArchive() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s is missing; mount its volume or, if its files are lost, create that directory",
 			ErrArchiveUnavailable, f.archiveDirectory)
+	}
+	return f.classifyError(f.archiveDirectory, err)
+}
+
+// probeArchive reads a byte of the last archived log from its device, since a failed volume can still pass
+// checkArchive. A missing or empty file is damage, which the scrub finds.
+func (f *fileSet) probeArchive() error {
+	id := fileID{f.lastArchived.Load(), logFile}
+	if id.segment == 0 {
+		return nil
+	}
+	file, err := f.openIn(f.archiveDirectory, id)
+	if err == nil {
+		pagecache.EvictRange(file, 0, pagecache.MaxFolioBytes)
+		vfs.DisableReadahead(file)
+		_, err = file.ReadAt(make([]byte, 1), 0)
+		_ = file.Close() // a read-only handle has no data to lose
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return nil
 	}
 	return f.classifyError(f.archiveDirectory, err)
 }

@@ -277,3 +277,21 @@ func TestArchivedLogThatAnotherStoreReplacesGivesNoWrongRange(t *testing.T) {
 		t.Errorf("a read of %s gives a range of %s and %v, expected a damaged segment", target, stored.Creator, err)
 	}
 }
+
+// After a device error, a file system can still answer Stat from its cache.
+func TestArchiveThatFailsReadsIsReportedWhileNothingIsDue(t *testing.T) {
+	isFailing := false
+	fileSystem := hookfs.Wrap(simdisk.New(0).FS(), func(_ hookfs.Operation, path string) error {
+		if isFailing && strings.HasPrefix(path, "archive/") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	store, _ := openHalfFilledStore(t, newModel(20, 400), fileSystem)
+	archiveAll(store)
+	for _, isFailing = range []bool{true, false} {
+		if _, err := store.Archive(); errors.Is(store.ArchiveErr(), ErrArchiveUnavailable) != isFailing {
+			t.Errorf("while the failure is %t, Archive returns %v and ArchiveErr %v", isFailing, err, store.ArchiveErr())
+		}
+	}
+}
