@@ -34,6 +34,8 @@ type adopter struct {
 	// proposal is set while adopted blocks or their erasures are being committed.
 	proposal *operation
 	scan     *erasureScan
+	// isAwaitingKey is set from the first attempt at a scan until the signing key has worked.
+	isAwaitingKey bool
 }
 
 func (a *adopter) isProposing() bool { return a.proposal != nil }
@@ -112,7 +114,7 @@ func (a *adopter) abandon() {
 	if a.proposal != nil {
 		a.proposal.finish()
 	}
-	a.proposal, a.scan = nil, nil
+	a.proposal, a.scan, a.isAwaitingKey = nil, nil, false
 }
 
 // erasureScan finds the records that adopted blocks have erased. A tag can only
@@ -158,11 +160,13 @@ func (a *adopter) startErasureScan(isBarred bool) {
 		recordCursor: 1,
 		lastSequence: a.chain.Head().Sequence,
 	}
-	a.scan = scan
+	a.scan, a.isAwaitingKey = scan, true
 	a.deriveKeySecrets(func(secrets []*block.Salt, err error) error {
 		if err != nil && !isBarred && a.scan == scan {
 			a.logger.Warn("the erasures of adopted blocks cannot be repeated yet", "error", err)
 			a.scan = nil
+		} else if a.scan == scan {
+			a.isAwaitingKey = false
 		}
 		scan.secrets = secrets
 		return a.continueErasureScan(scan)

@@ -65,10 +65,11 @@ type node struct {
 	loop    *scheduler.Loop
 	store   *blockstore.Store
 	// fetchedCount of cluster.published are in store.
-	fetchedCount   int
-	isRunning      bool
-	isGateClosed   bool
-	isGraphBlocked bool
+	fetchedCount      int
+	isRunning         bool
+	isGateClosed      bool
+	isGraphBlocked    bool
+	isGraphRecovering bool
 	// oneSiblingRecoveryCount counts the calls of RecoverFromOneSibling, over all of its processes.
 	oneSiblingRecoveryCount int
 	tips                    []block.ID
@@ -230,7 +231,7 @@ func (n *node) IsBarred(member block.MemberID) bool {
 	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
 }
 
-func (n *node) IsOwnChainRecovered() bool                        { return true }
+func (n *node) IsOwnChainRecovered() bool                        { return !n.isGraphRecovering }
 func (n *node) IsRecovered() bool                                { return true }
 func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
 

@@ -136,6 +136,7 @@ type Sequencer struct {
 	// isStarted is set once the node's recovery has adopted a term.
 	isStarted bool
 	recovered recoveredLog
+	blockage  leaderBlockage
 	// adoptedSequence is the last adopted block that this process has applied, or else the head of its checkpoint.
 	adoptedSequence uint64
 
@@ -329,7 +330,8 @@ func (s *Sequencer) handleTick() error {
 	if err := s.confirmer.tick(); err != nil {
 		return err
 	}
-	s.space.tick(s.confirmer.lacksOwnBlocks)
+	s.space.tick()
+	s.yieldIfBlocked()
 	s.erasures.tick()
 	s.agreement.tick()
 	s.proposer.tick()

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,13 +22,6 @@ const maxInFlightBytes = 256 << 10
 
 // ampleRoomBytes exceeds what the three nodes can have queued and in flight, and what they add between two reports.
 const ampleRoomBytes = 512 << 20
-
-// A leader without space for the blocks that the confirmation needs yields after stuckLeaderTicks. That doubles with
-// every second attempt, up to maxStuckBackoff times.
-const (
-	stuckLeaderTicks = int(2 * time.Second / cluster.TickInterval)
-	maxStuckBackoff  = 4
-)
 
 // errLowSpace refuses an append that would use up the reserve of a node that the quorum needs.
 var errLowSpace = fmt.Errorf("%w: fewer than two nodes have disk space for new records", ErrUnavailable)
@@ -55,8 +47,6 @@ type spaceTracker struct {
 	refusedIndex uint64
 	// mustYield is set when the leader has dropped a record that its siblings have space for.
 	mustYield bool
-	// stuckTicks is the time for which this leader has lacked own blocks, and stuckYieldCount how often it has yielded.
-	stuckTicks, stuckYieldCount int
 }
 
 // SetLowOnSpace states whether this node's disk has room only for erasures.
@@ -225,7 +215,7 @@ func (t *spaceTracker) countMissingBytes() (byteCount int64, isKnown bool) {
 // isSuspended reports that the node lacks the end of the log for want of space.
 func (t *spaceTracker) isSuspended() bool { return t.refusedIndex > t.log.Last().Index }
 
-func (t *spaceTracker) tick(lacksOwnBlocks func() bool) {
+func (t *spaceTracker) tick() {
 	if !t.isSuspended() {
 		t.refusedIndex = 0
 	}
@@ -238,23 +228,4 @@ func (t *spaceTracker) tick(lacksOwnBlocks func() bool) {
 		t.node.YieldLeadership("its disk is full")
 	}
 	t.mustYield = false
-	if t.node.IsLeader() && t.isLow[t.selfIndex] && lacksOwnBlocks() {
-		t.yieldIfStuck()
-	} else {
-		t.stuckTicks = 0
-	}
-}
-
-// yieldIfStuck tries the siblings in turn, first one with space. Only the leader confirms the chain, and where all
-// three are full, only the node that has published the last block may hold its past.
-func (t *spaceTracker) yieldIfStuck() {
-	if t.stuckTicks++; t.stuckTicks < stuckLeaderTicks<<min(t.stuckYieldCount/2, maxStuckBackoff) {
-		return
-	}
-	successors := [...]int{(t.selfIndex + 1) % network.NodeCount, (t.selfIndex + 2) % network.NodeCount}
-	if t.isLow[successors[0]] && !t.isLow[successors[1]] {
-		slices.Reverse(successors[:])
-	}
-	t.node.YieldLeadershipTo(successors[t.stuckYieldCount%2], "its disk has no space for the past of later own blocks")
-	t.stuckTicks, t.stuckYieldCount = 0, t.stuckYieldCount+1
 }
