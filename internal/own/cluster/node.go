@@ -67,7 +67,7 @@ type Application interface {
 	MayLead() bool
 	// GetLoad returns the machine's processing delay, and whether it can do all of a leader's work at once.
 	GetLoad() (delay time.Duration, isAvailable bool)
-	// HasKeyAndSpace reports whether the node can sign the next block, and is not low on disk space.
+	// HasKeyAndSpace reports whether the node can sign the next block or signs none, and is not low on disk space.
 	HasKeyAndSpace() bool
 	// GetChainState returns the state that a recovering sibling is told.
 	GetChainState() clusterwire.ChainState

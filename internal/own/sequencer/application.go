@@ -58,12 +58,15 @@ func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit 
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
+	if a.confirmer.isBarred() { // Its leader only orders erasures, and publishes nothing.
+		return a.graph.GetProcessingDelay(), a.checkReadable() == nil && a.HasKeyAndSpace()
+	}
 	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil
 	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.HasKeyAndSpace() && isGraphAdvancing
 }
 
 func (a application) HasKeyAndSpace() bool {
-	return a.receipts.keys.hasNextSigner() && !a.space.isLow[a.space.selfIndex]
+	return (a.receipts.keys.hasNextSigner() || a.confirmer.isBarred()) && !a.space.isLow[a.space.selfIndex]
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

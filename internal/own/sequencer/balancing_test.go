@@ -212,6 +212,24 @@ func TestLeadershipMovesToTheNodeThatReachesBothSiblings(t *testing.T) {
 	}
 }
 
+func TestErasureOfABarredMemberReachesAFollowerBehindACutLink(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, middle, _ := c.getRoles()
+	request := c.newRequest()
+	id := leader.tryAppend(request).ID
+	c.clock.RunFor(time.Second)
+	c.barredMember = c.member.ID
+	c.installKeys() // A barred member may have destroyed its key.
+	c.links.Partition(func(from, to network.Peer) bool { return from != middle.peer && to != middle.peer })
+	middle.eraseRecords(id)
+	c.clock.RunFor(15 * time.Second)
+	c.checkAbsent(request.Payload)
+	term := middle.Status().Term
+	if c.clock.RunFor(time.Minute); middle.Status().Term != term {
+		t.Errorf("the term has changed from %d to %d", term, middle.Status().Term)
+	}
+}
+
 // startCutBesideSlowMiddle cuts the link between the leader and far, and makes the third node's disk slow.
 func startCutBesideSlowMiddle(t *testing.T, writeTime, appendInterval time.Duration) (c *cluster, middle, far *node) {
 	c = startCluster(t, 1)
