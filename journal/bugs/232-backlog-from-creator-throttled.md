@@ -14,7 +14,8 @@
 - **Second fix.** That half base was counted at each node, and anew after a restart, so a creator could still empty an honest allowance.
   It is now saved with the balances and shared between siblings: ancestry `TestCreatorThatSplitsItsRangesGainsNothingFromARestartOrASibling`.
 - **Failed attempts.** Rejected by argument: sponsors without a limit, since ranges of one block cost nine times as much and would
-  empty an honest allowance; and only a fixed part of each allowance, which throttles a small network.
+  empty an honest allowance; and only a fixed part of each allowance, which throttles a small network. Merging the fetched ranges would remove their overhead,
+  but a merged range forms cycles with the blocks that point into it, as in [bug 224](224-walk-repeats-a-cycle.md). An honest sparse chain and a split one are the same bytes.
 - **Cost.** A creator can make its witnesses pay half a base, plus its rate, more than its blocks cost them. A backlog whose
   signatures exceed that still waits for the refill (`testdata/known-issues/sparse_backlog_from_creator_waits.py`). So does, as in the third release, one whose witnesses' merged ranges each need
   more than an allowance within one group: the test showed that with 8 bases of 1 MiB, and now has 8 of 3 MiB. An allowance of the default size holds thousands of groups.

@@ -28,3 +28,7 @@ creator that follows its rate is still untried.
 
 **`forks.json` on an overloaded host** had seemed worse than in the third release, with unacknowledged appends. Run side by side, with 0.05 cores per node, both fail alike: the third
 release acknowledged 152,648 of 174,079 appends and this one 146,715. The earlier runs had been at different loads.
+
+**A p99 of about 1,000 ms on a shared host** was no rule's doing, as far as such a host can show. In five whole runs at load averages of 30 to 230, only the flooder overdrew a budget of time.
+Their p99 was 2.2 to 3.3 s, against 1.4 to 2.4 s in three runs of the third release, and appends waited for up to 3.2 s at the flood's start. Six alternating runs of the first 16 s of such a
+flood then showed no difference: medians of 1,545 ms (924 to 3,141) and 1,563 ms (1,099 to 2,037).

@@ -10,4 +10,6 @@
 - **Test.** `testdata/known-issues/starved_node_throttles_honest_fetch.py`, on a clock that jumps during the walk.
 - **Failed attempts.** On paper: a price per unit of work, or the thread's CPU time, in place of the clock. A fifth of the elapsed time in such units is all that a process gets at a
   fivefold overload. An honest walk and an endless one look alike until they end, so one dishonest member could then take a starved node's whole loop.
+  A refund for each byte that the walk receives fails too. Without a cap, an endless walk keeps about half of a loop for good. A cap must cover the 32 GiB that an honest past can have,
+  which gives the same walk over an hour.
 - **Cost.** None.

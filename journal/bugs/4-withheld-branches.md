@@ -19,6 +19,8 @@ account paid for them: 1,024 branches at once, and then one in 24 s, until a fro
 - It let two members stop an honest chain for good, which is [bug 415](415-offered-forks-stall-honest-chain.md).
 
 A further attempt must first make a pointer to a held branch count against its creator, or keep honest blocks from pointing to one that has too many branches in its past.
+[Bug 451](451-pointers-to-relayed-ends.md) provides neither: it sizes the allowance for the ends that exist without offers, and offers would add to those. Nor can the branches that a waiting
+sponsor earns carry withheld heads, since each such tip would hold the organization's chain for 7.2 minutes.
 
 **Why no limit on the intake fixes it.** A signature covers a whole range, and the store exposes whatever it holds.
 
