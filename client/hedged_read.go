@@ -83,11 +83,11 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 			if u.deadline.IsZero() && first.liveness.hasReceivedSince(checkedAt) {
 				checkedAt = time.Now()
 				timer.Reset(delay)
-			} else if c.hedgeCount.Load() < maxConcurrentHedges {
-				c.hedgeCount.Add(1)
+			} else if c.hedgeCount.Add(1) <= maxConcurrentHedges {
 				defer c.hedgeCount.Add(-1)
 				startOthers()
 			} else {
+				c.hedgeCount.Add(-1)
 				delay = min(2*delay, maxReadBackoff)
 				timer.Reset(delay)
 			}
