@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -37,7 +38,7 @@ func TestCreatorWithoutASecondHolderDelaysNoOtherInAFrontierWatch(t *testing.T) 
 	shareHeads(honest.Head(), flooder.Head())
 	ranges := []*block.HashedRange{honest.Extend(1), flooder.Extend(9)}
 	f.replica.unconfirmed.Store(new(flooder.IDAt(6)))
-	f.expose(ranges...)
+	f.check(testgraph.Store(f.store, [][]*block.HashedRange{ranges}, time.Now()))
 	shareHeads(honest.Head(), flooder.IDAt(5))
 	expectHeads(honest.Head(), flooder.IDAt(5))
 
