@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"math/big"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -96,4 +97,7 @@ func TestFailedReloadIsReportedUntilOneSucceeds(t *testing.T) {
 	expectReport("lace_reload_failed 1", true)
 	requireNoError(t, os.Rename(tokensPath+".moved", tokensPath))
 	expectReport("lace_reload_failed 0", false)
+	// A file name need not be UTF-8, which a response must be.
+	requireNoError(t, os.WriteFile(filepath.Join(configs[0].Signing.KeyDirectory, "\xfc.credential"), []byte("{"), 0o600))
+	expectReport("lace_reload_failed 1", true)
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -40,10 +41,13 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 	if s.GetHostStatus != nil {
 		host = s.GetHostStatus()
 	}
-	response.Problems = host.Problems
 	if host.SigningKeyError != nil {
 		response.Ready = false
-		response.Problems = append(response.Problems, "cannot sign: "+host.SigningKeyError.Error())
+		host.Problems = append(host.Problems, "cannot sign: "+host.SigningKeyError.Error())
+	}
+	for _, problem := range host.Problems {
+		// A problem can name a file.
+		response.Problems = append(response.Problems, strings.ToValidUTF8(problem, "\uFFFD"))
 	}
 	current := s.getStanding()
 	for _, neighbor := range host.Neighbors {
