@@ -56,3 +56,21 @@ func TestLaggingNodeRefusesNothingThatBuildsOnASiblingsAmendment(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingNodeAcceptsAnAdmissionWhosePredecessorASiblingHas(t *testing.T) {
+	f := newFixture(t)
+	current, predecessor := f.network.Roster, f.network.Members[1].ID
+	var admission []byte
+	var earlier *roster.Roster
+	for index := range 2 {
+		description := f.network.NewApplicant(100 + index).Description
+		description.Name = f.network.Members[1].Description.Name
+		admission = f.network.Amend(
+			current,
+			roster.Change{Admit: &roster.Admission{Member: description, Predecessor: new(predecessor)}},
+		)
+		earlier, current, predecessor = current, testnetwork.Must(current.Apply(admission)), description.ID()
+	}
+	f.replica.beforeFrontier.Store(new(func(func(block.MemberID) bool) { f.replica.roster.Store(earlier) }))
+	f.check(getError(f.api.SubmitUpdate(t.Context(), &lacev1.SubmitUpdateRequest{Update: admission})))
+}
