@@ -8,7 +8,7 @@ import json
 import sys
 from pathlib import Path
 
-from amendments import load_amendments
+from amendments import load_amendments, omit_void_amendments
 from audit import verify_audit
 from blocking_notes import has_blocking_note
 from bundle import verify_bundle
@@ -28,7 +28,8 @@ def main() -> int:
     exit_status = 0
     for path in arguments.bundles:
         try:
-            genesis, supplied = arguments.genesis.read_bytes(), load_amendments(arguments.amendment)
+            genesis = arguments.genesis.read_bytes()
+            supplied = omit_void_amendments(genesis, load_amendments(arguments.amendment))
             if path.is_dir():
                 report = verify_audit(genesis, path, supplied)
             else:

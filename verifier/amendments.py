@@ -26,6 +26,7 @@ from roster import (
     REMOVE_IN_EPOCH,
     REPLACE_ROOT_KEY,
     REVOKE,
+    Roster,
     encode_json_governance,
     encode_json_integer,
     encode_json_key,
@@ -119,3 +120,12 @@ def load_amendments(paths: list[Path]) -> list[bytes]:
             if encodings.keys().isdisjoint(dependencies[update_hash]):
                 ordered.extend(encodings.pop(update_hash))
     return ordered
+
+
+def omit_void_amendments(genesis_file: bytes, encodings: list[bytes]) -> list[bytes]:
+    """Return those of encodings that are in effect. A change of governors without effect is an error."""
+    roster = Roster(genesis_file)
+    for encoding in encodings:
+        roster.apply_update(encoding)
+    roster.finish_updates(update.hash for update in roster.amendments.values() if not update.get_governor_change())
+    return [each for each in encodings if decode_whole(each, read_update).hash in roster.effective_hashes]

@@ -133,3 +133,15 @@ func TestVerifiersIgnoreAnAdmissionThatTheSuppliedAmendmentsVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifiersIgnoreASuppliedAmendmentWithoutEffect(t *testing.T) {
+	network, directory := newVectorNetwork(t), t.TempDir()
+	change := roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: network.Roster.Governance()}}
+	admission := roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}}
+	writeAmendment(t, directory, 0, signChange(t, network, admission, 0, 1))
+	writeAmendment(t, directory, 1, signChange(t, network, change, 0, 1))
+	path := filepath.Join(vectorDirectory, "notes/complete-decision.json")
+	if code := runBothVerifiers(t, path, "--amendment", directory); code != 0 {
+		t.Errorf("exit code is %d, expected 0", code)
+	}
+}
