@@ -9,4 +9,5 @@
   left.
 - **Test.** verifier `TestVerifiersIgnoreASuppliedAmendmentWithoutEffect`, and the tester's script.
 - **Failed attempts.** None.
-- **Cost.** It verifies the supplied signatures twice.
+- **Cost.** It verifies the supplied signatures twice. One difference stays, and the manual states it: on the blocks of a member whose
+  supplied admission is void, `lace verify` exits with 3 and the Python verifier with 1.
