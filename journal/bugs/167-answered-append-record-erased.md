@@ -8,7 +8,7 @@
   each page of the index once for all its keys. A call that times out saves its progress for a retry at that node, so no batch is too large.
   Records without terms, which most erasures have, are searched for at most 2 s, and a failure of that search stops no erasure.
   A node that is low on space limits the other search too, but only while no linked sibling has space. Otherwise it answers
-  `unavailable` once it has fallen behind, and the client asks that sibling.
+  `unavailable`, and the client asks that sibling.
 - **Test.** apiserver `TestFullNodeSkipsTheSearchForAnswersOnlyWithoutASiblingWithSpace`, `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
   `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, endtoend `TestAnsweredRecordWithOrWithoutTermsIsErasableOnceClosed`, and the tester's script on real processes.
 - **Failed attempts.** The first prototype decoded a page per key and started again at each retry: 23 s for that batch, against a

@@ -143,9 +143,16 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 // records have terms and the node or a sibling, which the client then asks, has space. For the others, it searches for
 // a limited time.
 func (s *recordService) checkUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
-	isLow := s.Space.IsLow() && !s.Sequencer.Status().HasSiblingWithSpace
+	isLow, awaitAllAnswers := s.Space.IsLow(), awaitAnswers
+	if isLow && s.Sequencer.Status().HasSiblingWithSpace {
+		// A sibling's frontier proves nothing here, since it can be that of another full node.
+		isLow, awaitAllAnswers = false, func() error {
+			return connect.NewError(connect.CodeUnavailable,
+				"the node is low on disk space and can lack answers to these records; ask a sibling that has space")
+		}
+	}
 	if !isLow {
-		if err := s.decisions.CheckUnanswered(ctx, ids, awaitAnswers); err != nil {
+		if err := s.decisions.CheckUnanswered(ctx, ids, awaitAllAnswers); err != nil {
 			return err
 		}
 	}

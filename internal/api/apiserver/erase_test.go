@@ -79,8 +79,9 @@ func TestFullNodeSkipsTheSearchForAnswersOnlyWithoutASiblingWithSpace(t *testing
 	f.server.backend.Space = space
 	space.SetMeasurement(diskspace.Measurement{AvailableBytes: 1 << 20, ReserveBytes: 1 << 20, IsLow: true})
 	_, request := f.exposeRecordsWithTerms(1, func(uint64) bool { return false })
-	f.replica.isStale.Store(true)
 	f.sequencer.hasSiblingWithSpace.Store(true)
+	f.expectCode("as current as another full node", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
+	f.replica.isStale.Store(true)
 	f.expectCode("beside a sibling with space", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
 	f.sequencer.hasSiblingWithSpace.Store(false)
 	f.check(getError(f.api.Erase(t.Context(), request)))
