@@ -12,6 +12,7 @@
 - **Failed attempts.** None. Serials on promises, the first idea, are not needed.
 - **Cost.** One more message type. A partner that restarts during the cut cannot start without the other's answer, and so grants
   no release until their link returns. Relaying a recovery would need the graph's too.
+  `testdata/known-issues/partner_restarts_during_cut.py` shows that.
 
 ## Why it is safe
 
