@@ -83,6 +83,11 @@ func (r *recovery) releaseGraph() {
 // must then compare the graph with its chain, and call ReleaseGraph or DiscardGraph.
 func (n *Node) IsGraphHeld() bool { return n.recovery.isGraphHeld() && !n.recovery.isHistoryUnverified }
 
+// IsGraphVerified reports that the node takes part in Raft, and that its graph holds back no link, old or new.
+func (n *Node) IsGraphVerified() bool {
+	return n.IsParticipating() && !n.recovery.isGraphHeld() && !n.verifier.isPending()
+}
+
 // ReleaseGraph lets the graph use its links.
 func (n *Node) ReleaseGraph() { n.recovery.releaseGraph() }
 

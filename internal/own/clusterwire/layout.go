@@ -214,6 +214,8 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 		c.CodeInteger(&report.Sequence)
 		c.CodeBool(&report.IsRecovered)
 	})
+	c.CodeInteger(&m.StoreSequence)
+	c.CodeBool(&m.ReachesThird)
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {

@@ -188,6 +188,10 @@ type ConfirmationQuery struct {
 	ExcludedPeers []block.MemberID
 	// Reports come from the sender's own links.
 	Reports []PeerReport
+	// StoreSequence is the last own block in the sender's graph, or 0 if that graph may belong to another chain.
+	StoreSequence uint64
+	// ReachesThird reports that the sender has links to both siblings.
+	ReachesThird bool
 }
 
 // PeerReport is what one node of a peer organization says that it holds of the own chain.

@@ -45,7 +45,9 @@ type cluster struct {
 	arePeersReachable bool
 	hasNoPeers        bool
 	// emptyPeer reports no own block.
-	emptyPeer       block.MemberID
+	emptyPeer block.MemberID
+	// lyingPeer reports an own block that does not exist.
+	lyingPeer       block.MemberID
 	barredMember    block.MemberID
 	areOthersBarred bool
 	quotaErr        error
@@ -277,6 +279,9 @@ func (n *node) ListPeerReports() (reports []replica.PeerReport) {
 			report := replica.PeerReport{Member: peer, Sequence: n.cluster.getPublishedSequence(), IsRecovered: true}
 			if peer == n.cluster.emptyPeer {
 				report.Sequence = 0
+			}
+			if peer == n.cluster.lyingPeer {
+				report.Sequence++
 			}
 			reports = append(reports, report)
 		}

@@ -20,6 +20,7 @@ type clusterNode interface {
 	BeginHistory() error
 	FindNodeWithoutTerm() int
 	IsGraphHeld() bool
+	IsGraphVerified() bool
 	ReleaseGraph()
 	DiscardGraph()
 	IsRecovered() bool

@@ -44,6 +44,7 @@ type fixture struct {
 	referenceLimit *quota.ReferenceLimit
 
 	isLeader, isSigningAllowed, isCatchingUp bool
+	isGraphUnverified                        bool
 	sent                                     []clusterwire.Message
 	published                                []block.Range
 	yieldCount                               int
@@ -353,9 +354,27 @@ func (*deposedLeader) AppliedTerm() uint64 { return 1 }
 
 func (l *deposedLeader) AwaitBarrier(_ cluster.Request, run func() error) { l.passBarrier = run }
 
+func (f *fixture) IsGraphVerified() bool                 { return !f.isGraphUnverified }
 func (f *fixture) IsGraphHeld() bool                     { return false }
 func (f *fixture) ListPeers() []block.MemberID           { return nil }
 func (f *fixture) ListPeerReports() []replica.PeerReport { return nil }
+
+func TestConfirmerReportsOnlyAStoreOfTheCurrentChain(t *testing.T) {
+	f := newFixture(t)
+	f.storeRange(f.consortium.Members[0].NewChain().Extend(2))
+	c := f.createComponents().confirmer
+	for _, step := range []struct {
+		isGraphUnverified bool
+		alarm             string
+		expected          uint64
+	}{{false, "", 2}, {true, "", 0}, {false, "a conflict", 0}} {
+		f.isGraphUnverified, c.alarm, f.sent = step.isGraphUnverified, step.alarm, nil
+		c.query(1)
+		if sequence := f.sent[0].(*clusterwire.ConfirmationQuery).StoreSequence; sequence != step.expected {
+			t.Errorf("StoreSequence is %d in step %+v", sequence, step)
+		}
+	}
+}
 
 func TestLeaderAssumesARestoreOnlyAfterABarrier(t *testing.T) {
 	f := newFixture(t)

@@ -24,6 +24,8 @@ const (
 	maxStoreLeadTicks = 4
 
 	conflictingBlockFormat = "the graph holds own block %s, and the log has committed another at that sequence"
+	laterBlocksWait        = "later own blocks from these peers, which have reported them " +
+		"(an override forks the chain unless that report is false): "
 )
 
 // confirmer keeps the organization from signing a sequence twice. Raft
@@ -136,6 +138,7 @@ func (c *confirmer) query(nodeIndex int) {
 	if c.isConfirmed {
 		return
 	}
+	siblings := c.node.SiblingIndexes()
 	c.node.Send(nodeIndex, &clusterwire.ConfirmationQuery{
 		Round:         c.round,
 		IsOverridden:  c.isOverridden,
@@ -143,7 +146,29 @@ func (c *confirmer) query(nodeIndex int) {
 		IsRestored:    c.isRestored,
 		ExcludedPeers: c.reports.excluded,
 		Reports:       c.reports.listForSiblings(),
+		StoreSequence: c.getVerifiedStoreSequence(),
+		ReachesThird:  c.node.IsLinked(siblings[0]) && c.node.IsLinked(siblings[1]),
 	})
+}
+
+// getVerifiedStoreSequence returns the store's last own block, or 0 if that may be of a discarded history or a stolen key.
+func (c *confirmer) getVerifiedStoreSequence() uint64 {
+	if !c.node.IsGraphVerified() || c.describeAlarm() != "" {
+		return 0
+	}
+	return c.getStoreHead().Sequence
+}
+
+// findSiblingAhead returns the sibling that stores the last own block beyond storeSequence, and that block's sequence.
+// It returns cluster.NoNode if neither does. Unlike a peer's report, a stored block has a verified signature.
+func (c *confirmer) findSiblingAhead(storeSequence uint64) (aheadIndex int, sequence uint64) {
+	aheadIndex, sequence = cluster.NoNode, storeSequence
+	for _, nodeIndex := range c.node.SiblingIndexes() {
+		if stored := c.reports.getSiblingQuery(nodeIndex).StoreSequence; stored > sequence && !c.isBarred() {
+			aheadIndex, sequence = nodeIndex, stored
+		}
+	}
+	return aheadIndex, sequence
 }
 
 func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQuery) error {
@@ -283,11 +308,25 @@ func (c *confirmer) confirmChain() error {
 
 // describeMissingReport says why other members may hold a later own block than storeSequence, or returns "".
 func (c *confirmer) describeMissingReport(storeSequence uint64) string {
+	peerWait := c.describePeerWait(storeSequence)
+	nodeIndex, sequence := c.findSiblingAhead(storeSequence)
+	// No override applies to a block that the chain lacks: it exists, so the next one would fork the chain.
+	if nodeIndex != cluster.NoNode && (peerWait != "" || sequence > c.chain.Head().Sequence) {
+		const format = "this node's graph to copy the own blocks up to sequence %d, which node %d holds"
+		return fmt.Sprintf(format, sequence, nodeIndex)
+	}
+	return peerWait
+}
+
+// describePeerWait is the part of describeMissingReport that concerns the peers' reports.
+func (c *confirmer) describePeerWait(storeSequence uint64) string {
 	peers := c.reports.classifyPeers(storeSequence, c.isRestored)
 	isEmpty := storeSequence == 0 && c.chain.Head().Sequence == 0
 	switch {
 	case c.isOverridden && c.isBarred():
 		return "" // No peer reports, and nothing is signed before resumeRestore.
+	case c.isRestored && len(peers.holders) > 0:
+		return laterBlocksWait + c.listNames(peers.holders)
 	case c.isRestored && len(peers.missing) > 0:
 		// No general override applies: one silent peer with a later block is enough for a conviction.
 		return "these peers to report no later own block, because the own chain was restored: " +
@@ -304,6 +343,8 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 		return "the recovery of the graph, which may hold later own blocks"
 	case len(peers.ahead) > 0:
 		return "later own blocks from these peers: " + c.listNames(peers.ahead)
+	case 2*len(peers.missing) > peers.count && len(peers.holders) > 0:
+		return laterBlocksWait + c.listNames(peers.holders)
 	case 2*len(peers.missing) > peers.count:
 		return fmt.Sprintf("half of the %d peers to report no later own block; these have not: %s",
 			peers.count, c.listNames(peers.missing))

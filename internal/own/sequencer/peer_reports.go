@@ -30,6 +30,8 @@ type peerReports struct {
 	excluded []block.MemberID
 	// firstAheadTicks has when each peer first reported a later own block.
 	firstAheadTicks map[block.MemberID]uint64
+	// maxSequences has the last own block that each peer has reported.
+	maxSequences map[block.MemberID]uint64
 	// startTick is the tick of the first classification, if isStarted is set.
 	startTick uint64
 	isStarted bool
@@ -41,8 +43,8 @@ type peerReports struct {
 }
 
 type siblingReports struct {
-	reports []clusterwire.PeerReport
-	tick    uint64
+	query *clusterwire.ConfirmationQuery
+	tick  uint64
 }
 
 // peerClasses is the result of classifyPeers.
@@ -62,7 +64,10 @@ type peerClasses struct {
 }
 
 func newPeerReports(executor *cluster.Executor, graph Graph) *peerReports {
-	return &peerReports{executor: executor, graph: graph, firstAheadTicks: map[block.MemberID]uint64{}}
+	return &peerReports{
+		executor: executor, graph: graph,
+		firstAheadTicks: map[block.MemberID]uint64{}, maxSequences: map[block.MemberID]uint64{},
+	}
 }
 
 func (p *peerReports) listOwn() (reports []clusterwire.PeerReport) {
@@ -102,8 +107,17 @@ func (p *peerReports) listAwaitedPeers(reports []clusterwire.PeerReport, isResto
 }
 
 func (p *peerReports) recordSibling(nodeIndex int, query *clusterwire.ConfirmationQuery) {
-	p.siblings[nodeIndex] = siblingReports{query.Reports, p.executor.TickCount()}
+	p.siblings[nodeIndex] = siblingReports{query, p.executor.TickCount()}
 	p.exclude(query.ExcludedPeers)
+}
+
+// getSiblingQuery returns the last query of a sibling, or an empty one if that has expired.
+func (p *peerReports) getSiblingQuery(nodeIndex int) clusterwire.ConfirmationQuery {
+	sibling := p.siblings[nodeIndex]
+	if sibling.query == nil || p.executor.TickCount()-sibling.tick > maxSiblingReportTicks {
+		return clusterwire.ConfirmationQuery{}
+	}
+	return *sibling.query
 }
 
 func (p *peerReports) exclude(members []block.MemberID) {
@@ -121,16 +135,15 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 	}
 	classes.isEarly = p.executor.TickCount()-p.startTick < fetchTimeoutTicks
 	reports := p.listOwn()
-	for _, sibling := range p.siblings {
-		if p.executor.TickCount()-sibling.tick <= maxSiblingReportTicks {
-			reports = append(reports, sibling.reports...)
-		}
+	for nodeIndex := range p.siblings {
+		reports = append(reports, p.getSiblingQuery(nodeIndex).Reports...)
 	}
 	recoveredCounts, isAhead := map[block.MemberID]int{}, map[block.MemberID]bool{}
 	for _, report := range reports {
 		p.hasReport = p.hasReport || report.IsRecovered
 		if report.Sequence > storeSequence {
 			isAhead[report.Member] = true
+			p.maxSequences[report.Member] = max(p.maxSequences[report.Member], report.Sequence)
 		} else if report.IsRecovered {
 			recoveredCounts[report.Member]++
 		}
@@ -148,8 +161,7 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 		}
 		classes.count++
 		// A closed link does not take a report back.
-		_, wasAhead := p.firstAheadTicks[peer]
-		if isAhead[peer] || wasAhead && recoveredCounts[peer] < peerQuorumCount {
+		if isAhead[peer] || p.maxSequences[peer] > storeSequence && recoveredCounts[peer] < peerQuorumCount {
 			classes.holders = append(classes.holders, peer)
 		}
 		if isAhead[peer] || recoveredCounts[peer] < requiredCount {
