@@ -278,6 +278,7 @@ func (m *SpaceReport) code(c *binenc.Codec) {
 	c.CodeBool(&m.IsLow)
 	binenc.CodeNumber(c, &m.LogBytes, MaxCounter, "log size")
 	c.CodeBool(&m.IsThirdAvailable)
+	c.CodeBool(&m.IsWaiting)
 	binenc.CodeNumber(c, &m.MaxLogBytes, MaxCounter, "largest log size")
 }
 

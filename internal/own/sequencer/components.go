@@ -13,6 +13,7 @@ import (
 // clusterNode is the part of cluster.Node that the components use.
 type clusterNode interface {
 	IsLeader() bool
+	DescribeWait() string
 	LeaderIndex() int
 	Term() uint64
 	AppliedTerm() uint64

@@ -38,6 +38,8 @@ type spaceTracker struct {
 	logBytes [network.NodeCount]int64
 	// isThirdAvailable has SpaceReport.IsThirdAvailable of each sibling's last report.
 	isThirdAvailable [network.NodeCount]bool
+	// isWaiting has SpaceReport.IsWaiting of each sibling, which is current while any node is low on space.
+	isWaiting [network.NodeCount]bool
 	// maxLogBytes has SpaceReport.MaxLogBytes of each node.
 	maxLogBytes [network.NodeCount]int64
 	// measurementCount and durableBytes are the number of the budget's measurement and the log's size at the last tick.
@@ -71,7 +73,7 @@ func (t *spaceTracker) sendReports() {
 	for i, nodeIndex := range indexes {
 		third := indexes[1-i]
 		t.node.Send(nodeIndex, &clusterwire.SpaceReport{
-			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(),
+			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(), IsWaiting: t.node.DescribeWait() != "",
 			IsThirdAvailable: t.node.IsLinked(third) && !t.isLow[third], MaxLogBytes: t.maxLogBytes[t.selfIndex],
 		})
 	}
@@ -79,6 +81,7 @@ func (t *spaceTracker) sendReports() {
 
 func (t *spaceTracker) recordReport(nodeIndex int, report *clusterwire.SpaceReport) {
 	t.isLow[nodeIndex], t.logBytes[nodeIndex] = report.IsLow, report.LogBytes
+	t.isWaiting[nodeIndex] = report.IsWaiting
 	t.isThirdAvailable[nodeIndex], t.maxLogBytes[nodeIndex] = report.IsThirdAvailable, report.MaxLogBytes
 }
 
@@ -127,7 +130,7 @@ func (t *spaceTracker) isAvailable(nodeIndex int) bool {
 
 func (t *spaceTracker) hasSiblingWithSpace() bool {
 	for _, nodeIndex := range t.node.SiblingIndexes() {
-		if t.node.IsLinked(nodeIndex) && !t.isLow[nodeIndex] {
+		if t.node.IsLinked(nodeIndex) && !t.isLow[nodeIndex] && !t.isWaiting[nodeIndex] {
 			return true
 		}
 	}

@@ -154,7 +154,7 @@ type Status struct {
 	IsRestored bool
 	// MayLackDocuments adds that no peer has reported, so that the roster and the proofs can be those of the backup.
 	MayLackDocuments bool
-	// HasSiblingWithSpace reports that a linked sibling is not low on disk space.
+	// HasSiblingWithSpace reports that a linked sibling serves requests, and is not low on disk space.
 	HasSiblingWithSpace bool
 	// PendingErasures counts regions of the log that are not yet overwritten.
 	PendingErasures int
