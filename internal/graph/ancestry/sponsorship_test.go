@@ -105,3 +105,30 @@ func TestPastFromASiblingCostsItsSponsorNothing(t *testing.T) {
 		t.Errorf("the sponsor has used %+v, expected nothing beyond what the sibling reports", usage)
 	}
 }
+
+// Each end points to a block that continues the previous range, from its end or from the needed block. That block is
+// planned before the chain leaves that range.
+func TestRelayCannotPassItsEndsToTheSponsorByContinuingThem(t *testing.T) {
+	for _, isFromEnd := range []bool{true, false} {
+		const count = 50
+		f := newFixture(t)
+		var targets []block.ID
+		for range count {
+			first, last := f.offender.Append().Sequence, f.offender.Append().Sequence
+			sent := f.offender.Fork(last)
+			end := sent.Append(targets...)
+			f.source.StorePack(sent.SignRange(first, end.Sequence))
+			if isFromEnd {
+				last = end.Sequence
+			}
+			continuation := testquota.StartFork(sent, last, 0)
+			f.source.StorePack(continuation.Publish())
+			targets = []block.ID{continuation.Head()}
+		}
+		reference := f.pointAtSource(testquota.Honest, f.offender.Head())
+		f.expectResolution(true, f.pointAtSource(f.sourceIndex, reference.LastID()))
+		if paidCount := f.GetUsage(testquota.Honest).SponsoredBranchCount; paidCount > 1 {
+			t.Errorf("from the end %t, the sponsor has paid for %d branches, expected at most 1", isFromEnd, paidCount)
+		}
+	}
+}

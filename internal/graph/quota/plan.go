@@ -37,6 +37,14 @@ func (s *Sponsorship) countBranch(creator, payer block.MemberID) blockstore.Bran
 	return blockstore.BranchCounts{Direct: 1}
 }
 
+// findNearestSponsor returns the zero ID if creator is the only sponsor.
+func (s *Sponsorship) findNearestSponsor(creator block.MemberID) (nearest block.MemberID) {
+	if index := slices.IndexFunc(s.Sponsors, func(member block.MemberID) bool { return member != creator }); index >= 0 {
+		nearest = s.Sponsors[index]
+	}
+	return nearest
+}
+
 // Plan decides who pays for the ranges of one group before it is stored.
 type Plan struct {
 	ledger  *Ledger
@@ -203,7 +211,8 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	if isMain {
 		entry.head = signed.LastID()
 	} else {
-		isNewBranch, leftEnd = p.addFork(&entry, signed), entry.replaceRelayedEnd(signed, end)
+		isNewBranch = p.addFork(&entry, signed)
+		leftEnd = entry.replaceRelayedEnd(signed, sponsorship.findNearestSponsor(creator.id), end)
 	}
 	p.entries[creator.id] = entry
 	if payer != nil {

@@ -17,6 +17,9 @@ import (
 // organization's three nodes fit into the branches that its tips leave unused.
 const maxUnsignedEndCount = int((1-ownBranchShare)*MaxDirectBranchCount) / network.NodeCount
 
+// maxContinuedEndCount is one for each branch that a member's past can have directly.
+const maxContinuedEndCount = MaxDirectBranchCount
+
 // relayedBranchesPerSecond refills a neighbor's count, since an honest one passes on what accomplices have sent it.
 const relayedBranchesPerSecond = float64(MaxDirectBranchCount) / (24 * 60 * 60)
 
@@ -39,8 +42,10 @@ type relayedEnd struct {
 	isSponsoredByRelay bool
 	// isExempt means that a quorum of peers holds the end, so that nobody pays for its branch.
 	isExempt bool
-	first    uint64
-	hashes   []block.Hash
+	// isContinuedByRelay means that the relay has sponsored a range that continues this one.
+	isContinuedByRelay bool
+	first              uint64
+	hashes             []block.Hash
 }
 
 // compare reports whether signed continues after a block of the range, and whether that is its last.
@@ -104,20 +109,48 @@ func (p *Plan) findRelayPayer(creator block.MemberID, sponsorship Sponsorship, p
 
 func (m *memberState) countRelayedBranches() uint64 { return uint64(math.Ceil(m.relayedBranchCount)) }
 
-// replaceRelayedEnd removes the relayed end that signed continues, and adds next unless that is nil.
+// replaceRelayedEnd removes the relayed end that signed continues for sponsor, and adds next unless that is nil.
 // It returns the removed one if signed leaves it before its last block.
-func (e *planEntry) replaceRelayedEnd(signed *block.HashedRange, next *relayedEnd) (left *relayedEnd) {
+//
+// An end in another member's past stays if the relay itself is the sponsor, since that past has yet to leave it.
+func (e *planEntry) replaceRelayedEnd(
+	signed *block.HashedRange,
+	sponsor block.MemberID,
+	next *relayedEnd,
+) (left *relayedEnd) {
 	// A savepoint shares the list, so a change copies it.
 	for index, end := range e.relayedEnds {
-		if isContinued, isExtended := end.compare(signed); isContinued {
-			if e.relayedEnds = slices.Delete(slices.Clone(e.relayedEnds), index, index+1); !isExtended {
-				left = end
-			}
-			break
+		isContinued, isExtended := end.compare(signed)
+		if !isContinued {
+			continue
 		}
+		e.relayedEnds = slices.Delete(slices.Clone(e.relayedEnds), index, index+1)
+		if sponsor == end.relay && !end.isSponsoredByRelay && !end.isExempt {
+			e.keepContinuedEnd(*end)
+		} else if !isExtended {
+			left = end
+		}
+		break
 	}
 	if next != nil {
 		e.relayedEnds = append(slices.Clip(e.relayedEnds), next)
 	}
 	return left
+}
+
+// keepContinuedEnd drops the oldest such end beyond maxContinuedEndCount. No past leaves those of an honest relay.
+func (e *planEntry) keepContinuedEnd(end relayedEnd) {
+	isContinued := func(other *relayedEnd) bool { return other.isContinuedByRelay }
+	count := 0
+	for _, other := range e.relayedEnds {
+		if isContinued(other) {
+			count++
+		}
+	}
+	if count == maxContinuedEndCount {
+		index := slices.IndexFunc(e.relayedEnds, isContinued)
+		e.relayedEnds = slices.Delete(e.relayedEnds, index, index+1)
+	}
+	end.isContinuedByRelay = true
+	e.relayedEnds = append(e.relayedEnds, &end)
 }
