@@ -205,6 +205,12 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 	if !slices.ContainsFunc(r.requested, func(next need) bool { return r.find(next.id) != nil }) {
 		return ErrNotDelivered
 	}
+	// The next request is for another chain, which can be short. Each reply would otherwise be full of held blocks.
+	if count := len(ranges); count > 0 {
+		if isHeld, _ := r.options.View.Contains(ranges[count-1].LastID()); isHeld {
+			r.depth = max(r.depth/4, initialDepth)
+		}
+	}
 	return nil
 }
 

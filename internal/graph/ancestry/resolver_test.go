@@ -28,11 +28,11 @@ type fixture struct {
 	sourceIndex int
 	offender    *testnetwork.Chain
 	// isHeldByPeers answers for a quorum of the peers.
-	isHeldByPeers                   func(block.ID) bool
-	verificationCount               int
-	requestCount, questionCount     int
-	maxGroupBytes, batchCount       int
-	lookupCount, maxStepLookupCount int
+	isHeldByPeers                        func(block.ID) bool
+	repliedRangeCount, verificationCount int
+	requestCount, questionCount          int
+	maxGroupBytes, batchCount            int
+	lookupCount, maxStepLookupCount      int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -102,6 +102,7 @@ func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, er
 				return false, errors.New("the walk has made 1000 requests")
 			}
 			reply := ancestry.ReadChains(f.source.Store.Committed(), step.Missing, step.Depth, wire.MaxRestoredRangeCount)
+			f.repliedRangeCount += len(reply)
 			err = resolver.AddReply(testnetwork.Must(ancestry.HashReply(reply)))
 		case len(step.Candidates) > 0:
 			f.questionCount++
@@ -590,5 +591,28 @@ func TestSponsorPaysNothingForTheStoredPrefixOfARange(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each fork leaves the stored chain near its head, and points to the fork before it.
+func TestRepliesForChainedForksHoldFewStoredRanges(t *testing.T) {
+	const storedCount, forkCount, maxRangesPerFork = 300, 30, 8
+	f := newFixture(t)
+	for range storedCount {
+		signed := f.offender.Extend(1)
+		f.StorePack(signed)
+		f.source.StorePack(signed)
+	}
+	var targets []block.ID
+	for index := range forkCount {
+		fork := f.offender.Fork(uint64(storedCount - forkCount + index))
+		fork.AppendHeader(block.Header{Commitment: block.Hash{1}})
+		f.source.StorePack(fork.Extend(1, targets...))
+		targets = []block.ID{fork.Head()}
+	}
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, targets[0]))
+	if f.repliedRangeCount > forkCount*maxRangesPerFork {
+		t.Errorf("the replies for %d forks have %d ranges, expected at most %d each",
+			forkCount, f.repliedRangeCount, maxRangesPerFork)
 	}
 }
