@@ -29,6 +29,7 @@ func (f *fixture) expectArrival(signed *block.HashedRange, expectedDelay time.Du
 func (f *fixture) spendBranches(memberIndex int, directCount, indirectCount uint64) {
 	spent := wire.Allowance{Sponsor: f.GetID(memberIndex), DirectCount: directCount, IndirectCount: indirectCount}
 	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{spent}})
+	f.AdvanceTime(time.Minute)
 }
 
 // signReferenceBesideFork lets the accomplice continue the offender's chain with a fork, and returns an honest

@@ -59,6 +59,9 @@ type memberState struct {
 	relayedBranchCount float64
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
 	siblingAllowance *wire.Allowance
+	// siblingIndirectCount is the highest count of indirect branches that a sibling has reported, at siblingIndirectAt.
+	siblingIndirectCount uint64
+	siblingIndirectAt    time.Time
 	// sponsoredBytes is the sum of the allowance's debits since the node started.
 	sponsoredBytes uint64
 	// isExhausted means that the account ran out, and has not refilled by getResumeBytes since.

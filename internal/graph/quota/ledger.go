@@ -183,6 +183,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 	l.refilledAt = now
 	for _, current := range l.order {
 		current.allowance.refill(seconds)
+		current.adoptIndirectCount(now)
 		if current.id == l.options.Self {
 			l.refillOwnAccount(current, now)
 			l.applyPeerReports(current, seconds)

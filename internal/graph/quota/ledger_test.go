@@ -151,6 +151,7 @@ func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
 	n.AdvanceTime(24 * time.Hour)
 	n.ReopenLedger()
 	sibling.MergeBalances(n.GetBalances())
+	sibling.AdvanceTime(30 * time.Second)
 	for index, current := range []node{n, sibling} {
 		if admitNext(current, importer) || admitNext(current, testquota.SecondOffender, importer) ||
 			!admitNext(current, importer, honest) {
@@ -170,6 +171,29 @@ func TestBarredSponsorBringsFewerIndirectBranches(t *testing.T) {
 	}
 	if actual := n.GetUsage(importer).SponsoredBranchCount; actual != expectedCount {
 		t.Errorf("the barred sponsor has brought %d branches, expected %d", actual, expectedCount)
+	}
+}
+
+// Both nodes store the first batches of one past, before the sponsor's block.
+func TestIndirectBranchesThatTwoSiblingsStoreAheadAreCountedOnce(t *testing.T) {
+	const count = 20
+	n, chain := newNodeWithOffender(t)
+	sibling, _ := newNodeWithOffender(t)
+	spent := wire.Allowance{Sponsor: n.GetID(importer), DirectCount: quota.MaxDirectBranchCount}
+	n.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{spent}})
+	for index := range count {
+		fork := testquota.StartFork(chain, 1, index).Publish()
+		n.admitRange(fork, false, importer, honest)
+		sibling.MergeBalances(n.GetBalances())
+		sibling.AdvanceTime(time.Second)
+		sibling.admitRange(fork, false, importer, honest)
+		n.MergeBalances(sibling.GetBalances())
+	}
+	for index, current := range []node{n, sibling} {
+		current.AdvanceTime(time.Minute)
+		if actual := current.GetUsage(honest).SponsoredBranchCount; actual != count {
+			t.Errorf("node %d has charged %d branches, expected %d", index, actual, count)
+		}
 	}
 }
 

@@ -1,9 +1,15 @@
 package quota
 
 import (
+	"time"
+
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
+
+// indirectReportDelay is how long a sibling's count of indirect branches must not have risen before a node adopts it.
+// A long past is charged in batches, before the sponsor's block, and this node may be fetching the same batches.
+const indirectReportDelay = 30 * time.Second
 
 // GetAllowanceVersion returns a positive number that changes whenever a plan debits an allowance.
 func (l *Ledger) GetAllowanceVersion() uint64 { return l.allowanceDebitCount + 1 }
@@ -83,11 +89,17 @@ func (l *Ledger) adoptSiblingAllowance(sponsor *memberState, storedSequence uint
 	sponsor.siblingAllowance = nil
 	sponsor.overhead.usedBytes = max(sponsor.overhead.usedBytes, float64(reported.OverheadBytes))
 	byteCount := max(float64(reported.UsedBytes)-sponsor.allowance.usedBytes, 0)
-	counts := blockstore.BranchCounts{
-		Direct:   reported.DirectCount - min(reported.DirectCount, sponsor.branchCounts.Direct),
-		Indirect: reported.IndirectCount - min(reported.IndirectCount, sponsor.branchCounts.Indirect),
+	directCount := reported.DirectCount - min(reported.DirectCount, sponsor.branchCounts.Direct)
+	if byteCount > 0 || directCount > 0 {
+		sponsor.debitAllowance(byteCount, blockstore.BranchCounts{Direct: directCount}, l.options.Loop.Now())
 	}
-	if byteCount > 0 || counts != (blockstore.BranchCounts{}) {
-		sponsor.debitAllowance(byteCount, counts, l.options.Loop.Now())
+	if reported.IndirectCount > sponsor.siblingIndirectCount {
+		sponsor.siblingIndirectCount, sponsor.siblingIndirectAt = reported.IndirectCount, l.options.Loop.Now()
+	}
+}
+
+func (m *memberState) adoptIndirectCount(now time.Time) {
+	if m.siblingIndirectCount > m.branchCounts.Indirect && now.Sub(m.siblingIndirectAt).Abs() >= indirectReportDelay {
+		m.debitAllowance(0, blockstore.BranchCounts{Indirect: m.siblingIndirectCount - m.branchCounts.Indirect}, now)
 	}
 }
