@@ -55,6 +55,9 @@ func (n *node) updateSpace(opened *core.Core) {
 	if opened != nil {
 		s.notified = opened
 	}
+	if serving := n.instance.Load(); serving != nil {
+		serving.Sequencer.SetAPIStalled(serving.api.CheckAccessLog() != nil || n.reads.checkStall() != nil)
+	}
 	if s.notified != nil && (opened != nil || isLow != wasLow) {
 		s.notified.Replica.SetIngestPaused(isLow)
 		s.notified.Sequencer.SetLowOnSpace(isLow)

@@ -4,7 +4,10 @@
 - **How it showed.** With two nodes full and a hanging fsync at the third, all three answered the erasure of a record with terms
   with `unavailable`.
 - **Cause.** The full nodes counted every linked sibling with space, also one that served nothing.
-- **Fix.** A node's report on its space also says whether it serves requests, and only such a sibling counts.
-- **Test.** sequencer `TestSiblingWithSpaceDoesNotCountWhileItsDiskHangs`, and the tester's script.
-- **Failed attempts.** None.
+- **Fix.** A node's report on its space also says whether its own chain, its graph and its access log serve requests,
+  and only such a sibling counts.
+- **Test.** sequencer `TestSiblingWithSpaceDoesNotCountWhileItsDiskHangs`, `TestSiblingWithSpaceDoesNotCountWhileItsGraphOrAPICannotServe`,
+  and the testers' two scripts.
+- **Failed attempts.** The first fix covered only the own chain. Another tester stopped the erasures with a sibling that was still
+  copying its graph.
 - **Cost.** A field in `SpaceReport`. While that sibling waits, the full nodes search for answers for only 2 s, as in bug 167.

@@ -13,7 +13,6 @@ import (
 // clusterNode is the part of cluster.Node that the components use.
 type clusterNode interface {
 	IsLeader() bool
-	DescribeWait() string
 	LeaderIndex() int
 	Term() uint64
 	AppliedTerm() uint64
@@ -67,6 +66,10 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 
 func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, processID uint64) {
 	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node, log: s.chain.Log(), budget: options.Space}
+	s.space.isServing = func() bool {
+		_, isAvailable := application{s}.GetLoad()
+		return isAvailable && !s.isAPIStalled.Load()
+	}
 	s.space.durableBytes = s.space.getDurableBytes()
 	s.repairer = &repairer{
 		executor:   s.executor,

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -134,9 +135,10 @@ type Sequencer struct {
 	operations *operationTable
 	counters   Counters
 	// isStarted is set once the node's recovery has adopted a term.
-	isStarted bool
-	recovered recoveredLog
-	blockage  leaderBlockage
+	isStarted    bool
+	recovered    recoveredLog
+	blockage     leaderBlockage
+	isAPIStalled atomic.Bool
 	// adoptedSequence is the last adopted block that this process has applied, or else the head of its checkpoint.
 	adoptedSequence uint64
 

@@ -1,6 +1,10 @@
 package sequencer_test
 
-import "testing"
+import (
+	"errors"
+	"testing"
+	"time"
+)
 
 func TestStatusCountsOnlyALinkedSiblingWithSpace(t *testing.T) {
 	c := startCluster(t, 1)
@@ -26,4 +30,22 @@ func TestSiblingWithSpaceDoesNotCountWhileItsDiskHangs(t *testing.T) {
 	})
 	other.loop.SetJobsHanging(false)
 	c.waitUntil("the sibling counts again", func() bool { return full.Status().HasSiblingWithSpace })
+}
+
+func TestSiblingWithSpaceDoesNotCountWhileItsGraphOrAPICannotServe(t *testing.T) {
+	for name, setFault := range map[string]func(*node, error){
+		"graph": func(other *node, fault error) { other.staleness = fault },
+		"API":   func(other *node, fault error) { other.SetAPIStalled(fault != nil) },
+	} {
+		c := startCluster(t, 1)
+		leader, full, other := c.getRoles()
+		setFault(other, errors.New("fault"))
+		leader.SetLowOnSpace(true)
+		full.SetLowOnSpace(true)
+		if c.clock.RunFor(2 * time.Second); full.Status().HasSiblingWithSpace {
+			t.Errorf("the sibling counts while its %s fails", name)
+		}
+		setFault(other, nil)
+		c.waitUntil(name+" works again", func() bool { return full.Status().HasSiblingWithSpace })
+	}
 }

@@ -32,6 +32,8 @@ type spaceTracker struct {
 	node      clusterNode
 	log       *raftlog.Log
 	budget    *diskspace.Budget
+	// isServing reports that this node's own chain, graph and API can serve an erasure.
+	isServing func() bool
 
 	isLow [network.NodeCount]bool
 	// logBytes has the size of each sibling's log at its last report.
@@ -59,6 +61,9 @@ func (s *Sequencer) SetLowOnSpace(isLow bool) {
 	})
 }
 
+// SetAPIStalled states whether a hanging disk blocks this node's API. Full siblings then refer no erasures to it.
+func (s *Sequencer) SetAPIStalled(isStalled bool) { s.isAPIStalled.Store(isStalled) }
+
 func (t *spaceTracker) setLow(isLow bool) {
 	if t.isLow[t.selfIndex] != isLow {
 		t.isLow[t.selfIndex] = isLow
@@ -73,7 +78,7 @@ func (t *spaceTracker) sendReports() {
 	for i, nodeIndex := range indexes {
 		third := indexes[1-i]
 		t.node.Send(nodeIndex, &clusterwire.SpaceReport{
-			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(), IsWaiting: t.node.DescribeWait() != "",
+			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(), IsWaiting: !t.isServing(),
 			IsThirdAvailable: t.node.IsLinked(third) && !t.isLow[third], MaxLogBytes: t.maxLogBytes[t.selfIndex],
 		})
 	}
