@@ -31,6 +31,8 @@ const (
 	maxErasureCount = 1 << 24
 	// maxPeerCount exceeds the members of the largest roster.
 	maxPeerCount = 1 << 20
+	// maxKeyCount exceeds the signing keys of a node.
+	maxKeyCount = 1 << 20
 )
 
 // prototypes has a message of each type. Its index is the type byte.
@@ -216,6 +218,7 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	})
 	c.CodeInteger(&m.StoreSequence)
 	c.CodeBool(&m.ReachesThird)
+	binenc.CodeList(c, &m.SigningKeys, maxKeyCount, func(key *block.PublicKey) { c.CodeArray(key[:]) })
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {

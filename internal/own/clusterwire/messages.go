@@ -192,6 +192,8 @@ type ConfirmationQuery struct {
 	StoreSequence uint64
 	// ReachesThird reports that the sender has links to both siblings.
 	ReachesThird bool
+	// SigningKeys are those that are installed on the sender.
+	SigningKeys []block.PublicKey
 }
 
 // PeerReport is what one node of a peer organization says that it holds of the own chain.

@@ -148,6 +148,7 @@ func (c *confirmer) query(nodeIndex int) {
 		Reports:       c.reports.listForSiblings(),
 		StoreSequence: c.getVerifiedStoreSequence(),
 		ReachesThird:  c.node.IsLinked(siblings[0]) && c.node.IsLinked(siblings[1]),
+		SigningKeys:   c.adopter.listInstalledKeys(),
 	})
 }
 
@@ -296,7 +297,12 @@ func (c *confirmer) confirmChain() error {
 		c.waitingFor = missingReport
 	case c.chain.UnresolvedSequence() != 0:
 		c.waitingFor = "the repetition of the erasures that adopted blocks record"
-		c.adopter.startErasureScan(c.isBarred())
+		if nodeIndex := c.findSiblingWithMissingKey(); nodeIndex != cluster.NoNode {
+			c.waitingFor += fmt.Sprintf(", with the current signing key, which node %d has and this node lacks", nodeIndex)
+			c.adopter.isAwaitingKey = true
+		} else {
+			c.adopter.startErasureScan(c.isBarred())
+		}
 	default:
 		c.confirm(c.chain.Head().Sequence)
 		c.logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)

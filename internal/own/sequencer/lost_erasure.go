@@ -7,8 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -84,6 +86,29 @@ func (s *Sequencer) listLostErasureSecrets(keySecret *block.Salt) ([]*block.Salt
 		return []*block.Salt{keySecret}, err
 	}
 	return []*block.Salt{keySecret, firstSalt}, nil
+}
+
+func (a *adopter) listInstalledKeys() (keys []block.PublicKey) {
+	for _, credential := range a.keyring.Credentials() {
+		keys = append(keys, credential.Key)
+	}
+	return keys
+}
+
+// findSiblingWithMissingKey returns a sibling that has the chain's current key while this node lacks it, or
+// cluster.NoNode. A scan here would miss the erasures that only that key's secret identifies. If no node has the key, it
+// is lost, and the chain must be confirmed before another can replace it.
+func (c *confirmer) findSiblingWithMissingKey() int {
+	key := c.chain.GetSigningKey(c.chain.Head().Sequence).Key
+	if c.isBarred() || slices.Contains(c.adopter.listInstalledKeys(), key) {
+		return cluster.NoNode
+	}
+	for _, nodeIndex := range c.node.SiblingIndexes() {
+		if slices.Contains(c.reports.getSiblingQuery(nodeIndex).SigningKeys, key) {
+			return nodeIndex
+		}
+	}
+	return cluster.NoNode
 }
 
 // deriveKeySecrets passes the secrets of the node's keys to done. It fails only if the node has the chain's current key

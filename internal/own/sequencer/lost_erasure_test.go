@@ -68,6 +68,39 @@ func TestRestoreRepeatsErasuresOnceTheSigningKeyWorks(t *testing.T) {
 	c.expectContentState(id, sequencer.ContentErased)
 }
 
+func TestOnlyNodeWithTheSigningKeyRepeatsTheErasureOfALostRecord(t *testing.T) {
+	t.Parallel()
+	for holderIndex := range 3 {
+		c := startCluster(t, 1)
+		empty := c.nodes[0].takeBackup()
+		id := c.nodes[0].appendRecords(1)[0]
+		newer := c.nodes[0].takeBackup()
+		c.restartFromBackup(empty)
+		c.nodes[0].countErasures(id)
+		c.clock.RunFor(time.Second)
+		c.restoreAll(newer)
+		c.installKeys()
+		key, holder := c.watchKey(c.member.SigningKey, c.member.Credential), c.nodes[holderIndex]
+		holder.keyring.SetKeys(key)
+		c.startAll()
+		c.waitUntil("the confirmation", holder.isReady)
+		c.installKeys(key)
+		c.waitUntilReady()
+		c.expectContentState(id, sequencer.ContentErased)
+	}
+}
+
+func TestRestoreEndsIfNoNodeHasTheSigningKey(t *testing.T) {
+	c := startCluster(t, 1)
+	id := c.nodes[0].appendRecords(1)[0]
+	backup := c.nodes[0].takeBackup()
+	c.nodes[0].countErasures(id)
+	c.clock.RunFor(time.Second)
+	c.installKeys()
+	c.restartFromBackup(backup)
+	c.expectContentState(id, sequencer.ContentErased)
+}
+
 // failingSigner is a hardware module that is down.
 type failingSigner struct{ crypto.Signer }
 
