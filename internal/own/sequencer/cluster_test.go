@@ -51,6 +51,8 @@ type cluster struct {
 	barredMember    block.MemberID
 	areOthersBarred bool
 	quotaErr        error
+	// keyBytes is the price of a signing key, of 1<<40 bytes of room.
+	keyBytes int64
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
 	acknowledged map[block.ID][]byte
 	frameCount   int
@@ -251,7 +253,7 @@ func (n *node) StartPartnerBarrier(nodeIndex int) func() bool {
 
 func (n *node) CheckCurrent() error { return n.staleness }
 func (n *node) GetQuotaRoom() quota.Room {
-	return quota.Room{RecordBytes: 1 << 40, ErasureBytes: 1 << 40}
+	return quota.Room{RecordBytes: 1 << 40, ErasureBytes: 1 << 40, KeyBytes: n.cluster.keyBytes}
 }
 func (n *node) CheckQuota() error                      { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)         {}

@@ -70,13 +70,19 @@ func (k *keyRotator) start(request *rotation) {
 		}
 		request.awaitedNodes = append(request.awaitedNodes, nodeIndex)
 	}
+	k.pending = append(k.pending, request)
+	k.node.Broadcast(&clusterwire.KeyQuery{Key: key})
+}
+
+// propose reserves the quota only now, since a reservation lasts while any earlier block is unsigned.
+func (k *keyRotator) propose(request *rotation) {
 	// A key shares the erasures' reserve, so that an organization whose appends are refused can still replace a leaked one.
 	if room := k.graph.GetQuotaRoom(); room.KeyBytes > room.ErasureBytes {
 		request.operation.fail(fmt.Errorf("%w: a signing key takes %d bytes of it, and one request may now take %d; "+
 			"wait for its refill", ErrQuotaExhausted, room.KeyBytes, room.ErasureBytes))
 	} else if k.reservations.reserve(request.operation, room.KeyBytes, room.ErasureBytes) {
-		k.pending = append(k.pending, request)
-		k.node.Broadcast(&clusterwire.KeyQuery{Key: key})
+		item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Credential: &request.credential}}
+		k.proposer.proposeItems(request.operation, [][]byte{item.Encode()}, request.done)
 	}
 }
 
@@ -114,9 +120,8 @@ func (k *keyRotator) handleAnswer(nodeIndex int, answer *clusterwire.KeyAnswer) 
 			continue
 		}
 		request.awaitedNodes = slices.Delete(request.awaitedNodes, position, position+1)
-		if len(request.awaitedNodes) == 0 {
-			item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Credential: &request.credential}}
-			k.proposer.proposeItems(request.operation, [][]byte{item.Encode()}, request.done)
+		if len(request.awaitedNodes) == 0 && !request.operation.IsFinished() {
+			k.propose(request)
 		}
 	}
 	k.pending = slices.DeleteFunc(k.pending, func(request *rotation) bool {

@@ -123,3 +123,26 @@ func TestRotationIsRefusedWhileItsKeyCannotSignTheBacklog(t *testing.T) {
 		c.getPublishedHeader(c.findLeader().appendRecords(1)[0].Sequence)
 	}
 }
+
+func TestRefusedRotationsLeaveTheQuotaToTheRescueOfUnsignedBlocks(t *testing.T) {
+	c, _, spare := startClusterWithSpareKey(t)
+	c.keyBytes = 1 << 39
+	leader := c.findLeader()
+	c.getPublishedHeader(leader.appendRecords(1)[0].Sequence)
+	c.clock.RunFor(time.Minute)
+	c.setDisksHanging(true)
+	leader.startAppend(c.newRequest())
+	c.clock.RunFor(100 * time.Millisecond)
+	c.installKeys()
+	c.setDisksHanging(false)
+	c.clock.RunFor(time.Minute)
+	rotate := func(done func(error)) { leader.RotateKey(spare.Credential, done) }
+	leader.keyring.SetKeys(spare)
+	for range 2 {
+		c.checkError(c.waitForError(rotate), sequencer.ErrInvalid)
+	}
+	c.installKeys(spare)
+	c.clock.RunFor(time.Minute)
+	c.checkError(c.waitForError(rotate), nil)
+	c.getPublishedHeader(leader.appendRecords(1)[0].Sequence)
+}
