@@ -219,6 +219,7 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	c.CodeInteger(&m.StoreSequence)
 	c.CodeBool(&m.ReachesThird)
 	binenc.CodeList(c, &m.SigningKeys, maxKeyCount, func(key *block.PublicKey) { c.CodeArray(key[:]) })
+	c.CodeBool(&m.HasLedWithOverride)
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {

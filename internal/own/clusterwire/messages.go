@@ -194,6 +194,8 @@ type ConfirmationQuery struct {
 	ReachesThird bool
 	// SigningKeys are those that are installed on the sender.
 	SigningKeys []block.PublicKey
+	// HasLedWithOverride reports that the sender has led while the operator had overridden its wait for a sibling.
+	HasLedWithOverride bool
 }
 
 // PeerReport is what one node of a peer organization says that it holds of the own chain.

@@ -125,3 +125,22 @@ func TestRestoreEndsBesideACutLinkAtTheLeader(t *testing.T) {
 		middle.appendRecords(1)
 	}
 }
+
+func TestOverrideOfSiblingsPassesOnlyFromALeaderToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, isAtLeader := range []bool{true, false} {
+		c := startRestoreWithoutPeers(t)
+		leader, follower, dead := c.getRoles()
+		dead.kill()
+		c.clock.RunFor(3 * time.Second)
+		if isAtLeader {
+			leader.OverrideSiblings()
+		} else {
+			follower.OverrideSiblings()
+		}
+		leader.isGateClosed, c.arePeersReachable = isAtLeader, true
+		if isReady := c.clock.RunUntil(30*time.Second, follower.isReady); isReady != isAtLeader {
+			t.Errorf("isAtLeader is %t, and the follower waits for %q", isAtLeader, follower.Status().WaitingFor)
+		}
+	}
+}

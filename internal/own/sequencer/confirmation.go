@@ -64,6 +64,8 @@ type confirmer struct {
 	isOverridden bool
 	// areSiblingsOverridden lets a new history begin on two nodes.
 	areSiblingsOverridden bool
+	// hasLedWithOverride passes areSiblingsOverridden to the next leader, since this one may yield before it confirms.
+	hasLedWithOverride bool
 	// isRestored reports that this node or a sibling has learned of a restore since the last confirmation.
 	isRestored  bool
 	isBootstrap bool
@@ -149,6 +151,8 @@ func (c *confirmer) query(nodeIndex int) {
 		StoreSequence: c.getVerifiedStoreSequence(),
 		ReachesThird:  c.node.IsLinked(siblings[0]) && c.node.IsLinked(siblings[1]),
 		SigningKeys:   c.adopter.listInstalledKeys(),
+
+		HasLedWithOverride: c.hasLedWithOverride,
 	})
 }
 
@@ -194,6 +198,7 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 	}
 	if !c.isConfirmed {
 		c.isOverridden = c.isOverridden || query.IsOverridden
+		c.areSiblingsOverridden = c.areSiblingsOverridden || query.HasLedWithOverride
 		if err := c.confirmChain(); err != nil {
 			return err
 		}
@@ -238,7 +243,7 @@ func (c *confirmer) confirm(sequence uint64) {
 		c.isRestoreSuspended = c.isBarred()
 	}
 	c.isConfirmed, c.confirmedSequence = true, sequence
-	c.isOverridden, c.areSiblingsOverridden = false, false
+	c.isOverridden, c.areSiblingsOverridden, c.hasLedWithOverride = false, false, false
 	c.previousHistory = c.node.History()
 	c.waitingFor = ""
 	c.reports = newPeerReports(c.executor, c.graph)
@@ -270,6 +275,7 @@ func (c *confirmer) tick() error {
 
 // confirmChain takes the leader's next step toward confirmation.
 func (c *confirmer) confirmChain() error {
+	c.hasLedWithOverride = c.areSiblingsOverridden
 	if c.adopter.isProposing() || c.alarm != "" || c.node.AppliedTerm() != c.node.Term() {
 		return nil
 	}
