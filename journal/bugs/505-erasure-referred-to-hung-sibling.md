@@ -7,7 +7,8 @@
 - **Fix.** A node's report on its space also says whether its own chain, its graph and its access log serve requests,
   and only such a sibling counts.
 - **Test.** sequencer `TestSiblingWithSpaceDoesNotCountWhileItsDiskHangs`, `TestSiblingWithSpaceDoesNotCountWhileItsGraphOrAPICannotServe`,
-  and the testers' two scripts.
+  `TestSiblingWithSpaceCountsWithoutASigningKey`, and the testers' three scripts.
 - **Failed attempts.** The first fix covered only the own chain. Another tester stopped the erasures with a sibling that was still
-  copying its graph.
+  copying its graph. The second also required a signing key, so a full node erased an answered record beside two siblings with
+  failed tokens.
 - **Cost.** A field in `SpaceReport`. While that sibling waits, the full nodes search for answers for only 2 s, as in bug 167.

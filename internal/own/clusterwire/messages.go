@@ -265,7 +265,7 @@ type SpaceReport struct {
 	LogBytes int64
 	// IsThirdAvailable reports that the sender has a link to the third node, and that this has space.
 	IsThirdAvailable bool
-	// IsWaiting reports that the sender is not ready.
+	// IsWaiting reports that the sender cannot serve an erasure.
 	IsWaiting bool
 	// MaxLogBytes is the size of the log from which the sender has no space for records, or 0 if that is far off.
 	MaxLogBytes int64

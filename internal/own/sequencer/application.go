@@ -61,8 +61,11 @@ func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
 	if a.confirmer.isBarred() { // Its leader only orders erasures, and publishes nothing.
 		return a.graph.GetProcessingDelay(), a.checkReadable() == nil && a.HasKeyAndSpace()
 	}
-	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil
-	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.HasKeyAndSpace() && isGraphAdvancing
+	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.HasKeyAndSpace() && a.isGraphAdvancing()
+}
+
+func (a application) isGraphAdvancing() bool {
+	return a.graph.IsRecovered() && a.graph.CheckCurrent() == nil
 }
 
 func (a application) HasKeyAndSpace() bool {

@@ -67,8 +67,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, processID uint64) {
 	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node, log: s.chain.Log(), budget: options.Space}
 	s.space.isServing = func() bool {
-		_, isAvailable := application{s}.GetLoad()
-		return isAvailable && !s.isAPIStalled.Load()
+		return s.checkReadable() == nil && application{s}.isGraphAdvancing() && !s.isAPIStalled.Load()
 	}
 	s.space.durableBytes = s.space.getDurableBytes()
 	s.repairer = &repairer{

@@ -49,3 +49,14 @@ func TestSiblingWithSpaceDoesNotCountWhileItsGraphOrAPICannotServe(t *testing.T)
 		c.waitUntil(name+" works again", func() bool { return full.Status().HasSiblingWithSpace })
 	}
 }
+
+func TestSiblingWithSpaceCountsWithoutASigningKey(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, full, other := c.getRoles()
+	other.keyring.SetKeys()
+	leader.SetLowOnSpace(true)
+	full.SetLowOnSpace(true)
+	if c.clock.RunFor(2 * time.Second); !full.Status().HasSiblingWithSpace {
+		t.Error("the sibling does not count, although it checks and forwards erasures")
+	}
+}
