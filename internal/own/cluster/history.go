@@ -32,17 +32,10 @@ func isAheadInHistory(candidate, other *clusterwire.RecoveryAnswer) bool {
 // isOutvoted reports whether candidate's log belongs to a history that the other two nodes have discarded. A silent
 // node is nil. A confirmed node has not restarted since its quorum confirmed it, so its disk was not rolled back.
 // Among three logs without data any may win, since the voter of a bootstrap's history can have been rolled back.
-// Two logs from before the first history have discarded none.
 func isOutvoted(candidate, first, second *clusterwire.RecoveryAnswer) bool {
 	return candidate != nil && first != nil && second != nil && !candidate.Chain.IsConfirmed &&
 		isAheadInHistory(candidate, first) && isAheadInHistory(candidate, second) &&
-		(!precedesHistories(first) || !precedesHistories(second)) &&
 		(!candidate.HasNoData || !first.HasNoData || !second.HasNoData)
-}
-
-// precedesHistories reports whether a log is empty, or has only the empty entries of elections before the first history.
-func precedesHistories(answer *clusterwire.RecoveryAnswer) bool {
-	return answer.Last.Index == 0 || answer.HasNoData && getHistory(answer.Last.Term) == 0
 }
 
 // getOwnPosition returns the term and the last entry of this node.
@@ -118,7 +111,10 @@ func (r *recovery) compareHistories(peer *sibling) {
 	// A sibling in another history may itself have the old disk.
 	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead && (isHistoryShared || !r.hasData())
 	// Beside two empty siblings, this disk is the only one with data. An override lets one miss the bootstrap.
-	areBothEmpty := other != nil && precedesHistories(answer) && precedesHistories(other)
+	isBesideEmpty := func(empty, lagging *clusterwire.RecoveryAnswer) bool {
+		return empty.Last.Index == 0 && (lagging.Last.Index == 0 || lagging.HasNoData && getHistory(lagging.Last.Term) == 0)
+	}
+	areBothEmpty := other != nil && (isBesideEmpty(answer, other) || isBesideEmpty(other, answer))
 	// Siblings whose restore or bootstrap is in progress wait for this node, whose graph may have been faster than its log.
 	isRestoring := func(chain clusterwire.ChainState) bool {
 		return chain.IsRestored || chain.IsEmpty && !chain.IsConfirmed

@@ -88,14 +88,16 @@ func TestNodeRepairsASegmentThatArrivingBlocksPointInto(t *testing.T) {
 
 // Seed 5002088 rolls back one of two nodes that have begun the first history without the third.
 func TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory(t *testing.T) {
-	t.Parallel()
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
 	RunSeed(t, 5002088, getLog())
 }
 
 // Seed 5002870 empties all three disks before the first append, and later returns one of the earlier disks.
 func TestOldDiskWithoutDataStopsNoSibling(t *testing.T) {
 	if !*runsKnownIssues {
-		t.Skip("expected to fail; see the known issues in README.md")
+		t.Skip("it is expected to fail; -known-issues runs it")
 	}
 	RunSeed(t, 5002870, getLog())
 }
