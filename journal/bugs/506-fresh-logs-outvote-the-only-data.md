@@ -15,3 +15,5 @@
   records on all three nodes. It is reverted. A further attempt must count a history as new only if a leader of this restore has
   drawn it.
 - **Cost.** None.
+- **Not run.** By that tester's reading, today's code may take an old history for a new one too, if the old disk returns while one
+  sibling's log is still empty.
