@@ -8,3 +8,6 @@
 - **Test.** raftlog `TestBacklogOfSmallErasuresTakesFewSyncs`; the tester's script.
 - **Failed attempts.** None.
 - **Cost.** While over 4,096 erasures are pending, an append can share its fsync with 8 MiB of them, where it was 512 records.
+- **What remains.** The tester's script passes only narrowly, as after 53 s. In three later runs the follower still held 14,480 payloads after
+  60 s, and 41,733 in one on a busy machine. The cause is not established. `slow_follower_keeps_erased_backlog.py` in
+  `testdata/known-issues` is expected to fail.
