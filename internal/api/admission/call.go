@@ -18,7 +18,7 @@ const (
 	unaryQuotaBytes, streamQuotaBytes = 4 << 10, SmallCallBytes
 	// checkInterval is the time between the checks of Call.InterruptOnError.
 	checkInterval = time.Second
-	// errorWriteTimeout is how long an interrupted or refused call may take to write its error.
+	// errorWriteTimeout is how long an interrupted call may take to write its error.
 	errorWriteTimeout = time.Second
 	// finalWriteTimeout limits the write of a response's buffered end, which follows the handler
 	// and so counts against no memory budget.
@@ -184,11 +184,7 @@ func (c *Call) endResponse() {
 // refuse answers a call that was not admitted with err.
 func (c *Call) refuse(request *http.Request, err error) {
 	c.cancel(err)
-	if !c.mayWrite {
-		WriteRefusal(c.writer.ResponseWriter, request, err)
-		return
-	}
-	writeError(c.writer.ResponseWriter, request, err)
+	WriteRefusal(c.writer.ResponseWriter, request, err)
 	c.endResponse()
 }
 

@@ -153,13 +153,9 @@ func (c *Controller) endCall(call *Call) {
 	}()
 }
 
-// WriteRefusal answers a call with err, in the call's own protocol, without reading its request.
+// WriteRefusal answers a call with err, in the call's own protocol, without reading its request. The response
+// is buffered, and has the timeout of any other response to that call.
 func WriteRefusal(w http.ResponseWriter, request *http.Request, err error) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(errorWriteTimeout))
-	writeError(w, request, err)
-}
-
-func writeError(w http.ResponseWriter, request *http.Request, err error) {
 	_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
 }
 

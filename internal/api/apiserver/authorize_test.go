@@ -1,8 +1,11 @@
 package apiserver
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -60,6 +63,45 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		err := f.callOverGRPC(method, "Bearer "+f.addToken(right))
 		if connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" && name != "GetDecision" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
+		}
+	}
+}
+
+// deadlineRecorder keeps the write deadlines of a response.
+type deadlineRecorder struct {
+	*httptest.ResponseRecorder
+	deadlines []time.Time
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(deadline time.Time) error {
+	r.deadlines = append(r.deadlines, deadline)
+	return nil
+}
+
+// A write deadline also passes while the node itself stalls, and replaces the refusal by the error "internal".
+func TestRefusalHasTheDocumentedWriteTimeout(t *testing.T) {
+	f := newFixture(t)
+	for _, refused := range []struct {
+		path, token string
+		status      int
+	}{
+		{lacev1.LaceServiceGetStatusProcedure, "unknown", http.StatusUnauthorized},
+		{lacev1.LaceServiceGetStatusProcedure, f.profile.Token, http.StatusServiceUnavailable},
+	} {
+		if refused.status == http.StatusServiceUnavailable {
+			f.check(f.closeServer())
+		}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, refused.path, http.NoBody)
+		request.Header.Set("Authorization", "Bearer "+refused.token)
+		request.Header.Set("Content-Type", "application/json")
+		response, start := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}, time.Now()
+		f.server.ServeHTTP(response, request)
+		if response.Code != refused.status || len(response.deadlines) == 0 {
+			t.Fatalf("%s: status is %d with %d write deadlines, expected %d with at least one",
+				refused.path, response.Code, len(response.deadlines), refused.status)
+		}
+		if timeout := slices.MinFunc(response.deadlines, time.Time.Compare).Sub(start); timeout < 5*time.Second {
+			t.Errorf("status %d has a write timeout of %v, expected 5s", refused.status, timeout)
 		}
 	}
 }
