@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
@@ -182,5 +183,48 @@ func TestBacklogOfSmallErasuresTakesFewSyncs(t *testing.T) {
 	}
 	if count := log.PendingOverwriteCount(); count > 0 {
 		t.Errorf("%d overwrites remain after %d writes, expected none", count, maxWriteCount)
+	}
+}
+
+// countingFile counts reads and writes.
+type countingFile struct {
+	vfs.File
+	readCount, writeCount int
+}
+
+func (f *countingFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.readCount++
+	return f.File.ReadAt(data, offset)
+}
+
+func (f *countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.writeCount++
+	return f.File.WriteAt(data, offset)
+}
+
+func TestBacklogOfSmallErasuresTakesFewSystemCalls(t *testing.T) {
+	const recordBytes, recordCount, maxCallCount = 100, 20_000, 25
+	for _, stride := range []int64{1, 2} {
+		log := openLog(t, simdisk.New(0))
+		content := bytes.Repeat([]byte{1}, recordBytes*recordCount)
+		data := EncodeData(nil, [][]byte{content})
+		requireNoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}}))
+		writeAll(t, log)
+		file := &countingFile{File: log.file}
+		log.file = file
+		for i := int64(0); i < recordCount; i += stride {
+			log.Erase(getCommandOffset(0)+i*recordBytes, recordBytes)
+			clear(content[i*recordBytes:][:recordBytes])
+		}
+		writeAll(t, log)
+		if file.readCount > maxCallCount || stride == 1 && file.writeCount > maxCallCount {
+			t.Errorf("erasure with stride %d takes %d reads and %d writes, expected at most %d",
+				stride, file.readCount, file.writeCount, maxCallCount)
+		}
+		stored, err := log.ReadStored(getCommandOffset(0), uint32(len(content)))
+		requireNoError(t, err)
+		if !bytes.Equal(stored, content) {
+			t.Errorf("erasure with stride %d has not zeroed exactly its records", stride)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -90,5 +91,35 @@ func TestErasureCheckReadsUnalignedRegionsOfARealFile(t *testing.T) {
 			t.Fatalf("the check finds %d lost overwrites, expected %d", staleCount, expectedCount)
 		}
 		writeAll(t, log)
+	}
+}
+
+func TestOverlappingErasuresAndRepairsTakeEffectInOrder(t *testing.T) {
+	const contentBytes, unitBytes = 64 << 10, 1 << 10
+	log, err := Open(vfs.Default, t.TempDir(), Identity{1}, 0)
+	requireNoError(t, err)
+	defer log.Close()
+	content := bytes.Repeat([]byte{1}, contentBytes)
+	data := EncodeData(nil, [][]byte{content})
+	requireNoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}}))
+	random := rand.New(rand.NewPCG(1, 1))
+	for round := range 20 {
+		for range 12 {
+			offset := random.Int64N(48) * unitBytes
+			region := content[offset:][:(1+random.IntN(15))*unitBytes]
+			if random.IntN(3) == 0 {
+				copy(region, bytes.Repeat([]byte{byte(round + 2)}, len(region)))
+				log.Restore(getCommandOffset(0)+offset, bytes.Clone(region))
+			} else {
+				clear(region)
+				log.Erase(getCommandOffset(0)+offset, uint32(len(region)))
+			}
+		}
+		writeAll(t, log)
+		stored, err := log.ReadStored(getCommandOffset(0), contentBytes)
+		requireNoError(t, err)
+		if !bytes.Equal(stored, content) {
+			t.Fatalf("after round %d, the log differs from the overwrites applied in order", round)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
@@ -221,43 +220,56 @@ func (w *Write) writeFiles() error {
 		return nil
 	}
 	frames := overwrite{w.framesOffset, int64(len(w.frames)), w.frames}
-	if err := writeAndSync(w.log.file, append(slices.Clip(w.overwrites), frames, w.growth)...); err != nil {
+	if err := writeAndSync(w.log.file, append(mergeErasures(w.overwrites), frames, w.growth)...); err != nil {
 		return err
 	}
 	// Only after the sync: deallocation alone would leave the content in the free blocks of the device.
-	for _, region := range w.overwrites {
-		if region.data == nil {
-			w.log.deallocateErased(region)
-		}
-	}
+	w.log.deallocateErased(w.overwrites)
 	// Entries that are copied from a sibling have zeros long before the entry that erases them arrives.
-	for run := range sparse.SplitRuns(w.framesOffset, w.frames) {
-		if run.IsHole {
-			vfs.PunchHole(w.log.file, run.Offset, int64(len(run.Data)))
-		}
-	}
+	w.log.deallocateZeros(w.framesOffset, w.frames)
 	return nil
 }
 
-// deallocateErased frees the file system blocks that erased has left all zeros. A block at either end qualifies if
-// the records next to erased are erased too.
-func (l *Log) deallocateErased(erased overwrite) {
-	start := erased.offset / sparse.BlockBytes * sparse.BlockBytes
-	end := (erased.offset + erased.length + sparse.BlockBytes - 1) / sparse.BlockBytes * sparse.BlockBytes
-	if !l.isZeroBlock(start) {
-		start += sparse.BlockBytes
+// mergeErasures joins each erasure to the previous region if that is an erasure which reaches its offset. A backlog of
+// small records then takes few system calls.
+func mergeErasures(regions []overwrite) (merged []overwrite) {
+	for _, region := range regions {
+		if len(merged) > 0 && region.data == nil {
+			last := &merged[len(merged)-1]
+			if last.data == nil && last.offset <= region.offset && region.offset <= last.offset+last.length {
+				last.length = max(last.length, region.offset+region.length-last.offset)
+				continue
+			}
+		}
+		merged = append(merged, region)
 	}
-	if start < end && !l.isZeroBlock(end-sparse.BlockBytes) {
-		end -= sparse.BlockBytes
+	return merged
+}
+
+// deallocateErased frees the file system blocks that the erasures among regions have left all zeros.
+func (l *Log) deallocateErased(regions []overwrite) {
+	var blockRanges []overwrite
+	for _, region := range regions {
+		if region.data == nil {
+			start := region.offset / sparse.BlockBytes * sparse.BlockBytes
+			end := (region.offset + region.length + sparse.BlockBytes - 1) / sparse.BlockBytes * sparse.BlockBytes
+			blockRanges = append(blockRanges, overwrite{offset: start, length: end - start})
+		}
 	}
-	if start < end {
-		vfs.PunchHole(l.file, start, end-start)
+	for _, blocks := range mergeErasures(blockRanges) {
+		if data, err := l.ReadStored(blocks.offset, uint32(blocks.length)); err == nil {
+			l.deallocateZeros(blocks.offset, data)
+		}
 	}
 }
 
-func (l *Log) isZeroBlock(offset int64) bool {
-	data, err := l.ReadStored(offset, sparse.BlockBytes)
-	return err == nil && slotfile.IsZero(data)
+// deallocateZeros frees the file system blocks that are all zeros in data, which the file has at offset.
+func (l *Log) deallocateZeros(offset int64, data []byte) {
+	for run := range sparse.SplitRuns(offset, data) {
+		if run.IsHole {
+			vfs.PunchHole(l.file, run.Offset, int64(len(run.Data)))
+		}
+	}
 }
 
 // EndWrite records that the active write has succeeded.
