@@ -121,7 +121,7 @@ func (f *fixture) verifyExport(request *lacev1.ExportRequest) (*bundle.Report, e
 
 // Neither export gets a page until the other asks for one, and any reservation counts as stalled.
 func TestSlowExportsRunSideBySide(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	useBudget(&f.server.admission.Responses, 4<<20, time.Hour, 0)
 	request := f.exposeRecords(10*fakePageRecords, 100<<10)
 	rendezvous := make(chan struct{})
@@ -146,7 +146,7 @@ func TestSlowExportsRunSideBySide(t *testing.T) {
 }
 
 func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	useBudget(&f.server.admission.Responses, 1<<20, time.Hour, time.Millisecond)
 	request := f.exposeRecords(10*fakePageRecords, 150<<10)
 	var pageCount atomic.Int64
@@ -170,7 +170,7 @@ func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
 
 func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
 	const largeBytes = 5 << 20
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	useBudget(&f.server.admission.Responses, largeBytes, time.Hour, time.Hour)
 	responses := f.server.admission.Responses
 	f.exposeRecords(1, 4<<20)

@@ -219,6 +219,10 @@ func newFixture(t *testing.T) *fixture {
 	return startFixture(t, 4)
 }
 
+// newSerialFixture is for a test that takes seconds of CPU time. Reads yield to all goroutines of the process, so the
+// timeouts of parallel tests could pass meanwhile.
+func newSerialFixture(t *testing.T) *fixture { return startFixture(t, 4) }
+
 func startFixture(t testing.TB, memberCount int) *fixture {
 	f := &fixture{
 		TB:        t,

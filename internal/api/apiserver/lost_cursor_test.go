@@ -95,7 +95,7 @@ func TestCursorIsUnavailableWhileASiblingMayResolveIt(t *testing.T) {
 }
 
 func TestCursorOfALogThatNoNodeHasRepeatsOnlyTheForkedCreator(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	f.replica.isSurveyComplete.Store(true)
 	// The reader has had two honest blocks, and some of more forks than a cursor can name.
 	passed, next := f.chains[0].Extend(2), f.chains[0].Extend(1)

@@ -32,7 +32,7 @@ func (f *fixture) admitMember(index int) {
 
 func TestRosterHasPagesOfOneRoster(t *testing.T) {
 	const admissionCount = 800
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	for index := range admissionCount {
 		f.admitMember(100 + index)
 	}

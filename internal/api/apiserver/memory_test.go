@@ -210,7 +210,7 @@ func TestStalledCallIsEvictedForOneThatWaits(t *testing.T) {
 
 // Each loop passes more than its budget through one stream, so a leak would end in a refusal.
 func TestStreamsReturnTheirReservations(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	limits := f.server.admission
 	for _, target := range []**admission.Budget{&limits.Requests, &limits.Elements, &limits.Responses, &limits.Pages} {
 		useBudget(target, 2<<20, 10*time.Second, time.Hour)
@@ -292,7 +292,7 @@ func TestBodyOfUnknownLengthIsReadWhole(t *testing.T) {
 }
 
 func TestStreamsBeyondTheLimitAreRefusedWhileAppendsSucceed(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for index := 0; index <= admission.MaxStreams; index++ {

@@ -25,7 +25,7 @@ const defaultReceiveBytes = 4 << 20
 
 func TestPagesOfTheLargestBlocksFitADefaultClient(t *testing.T) {
 	const rangeCount, rangeBlocks = 150, 8
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	var header block.Header
 	for range block.MaxPointers {
 		f.expose(f.chains[2].Extend(1))
@@ -69,7 +69,7 @@ func TestPagesOfTheLargestBlocksFitADefaultClient(t *testing.T) {
 // Each watch has a backlog and is blocked in a write, as a slow one is most of the time.
 func TestSlowWatchesAreNotEndedForOtherCalls(t *testing.T) {
 	const watchCount, blockCount = 60, 16 * 256
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	useBudget(&f.server.admission.Responses, 4<<20, time.Nanosecond, 0)
 	for range blockCount / 256 {
 		f.expose(f.chains[1].Extend(256))
@@ -91,7 +91,7 @@ func TestSlowWatchesAreNotEndedForOtherCalls(t *testing.T) {
 }
 
 func TestAppendSucceedsBesideAllWaits(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	request := &lacev1.GetBlockRequest{Id: "member-1:1", Wait: durationpb.New(lacev1.MaxWait)}
 	encoding := testnetwork.Must(proto.Marshal(request))
 	for range admission.MaxWaits {
@@ -115,7 +115,7 @@ func (f *fixture) post(procedure string, header http.Header, body []byte) *httpt
 }
 
 func TestGRPCClientAppendsOnlyWhatItCanDisclose(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	metadata := block.Metadata{Kind: strings.Repeat("k", block.MaxKindBytes)}
 	terms, payload := make([]byte, 1), make([]byte, lacev1.MaxGRPCContentBytes-1)
 	record := testnetwork.Must(block.NewRecord(rand.Reader, metadata, terms, payload))

@@ -64,7 +64,7 @@ func TestBarredNodeIsReadyOnlyWithItsSiblingsBlocks(t *testing.T) {
 }
 
 func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	f.expose(f.chains[1].Extend(1))
 	foreign, unknown := f.chains[1].Head().String(), f.chains[2].Extend(1).LastID()
 	for _, c := range []struct {

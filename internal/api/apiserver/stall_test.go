@@ -144,7 +144,7 @@ func TestStalledUploadsOnStreamsLeaveRoomForSmallAppends(t *testing.T) {
 func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 	for name, blockCount := range map[string]int{"small pages": 200, "large pages": 1000} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newSerialFixture(t)
 			useBudget(&f.server.admission.Responses, 1<<20, time.Hour, time.Hour)
 			f.expose(f.chains[1].Extend(blockCount))
 			for range 256 {
@@ -234,7 +234,7 @@ func (f *fixture) holdResponseMemory(size int64, use func()) {
 func TestAppendStreamWaitsForItsOwnBatches(t *testing.T) {
 	for _, name := range []string{"requests", "elements"} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newSerialFixture(t)
 			limits := f.server.admission
 			useBudget(
 				map[string]**admission.Budget{"requests": &limits.Requests, "elements": &limits.Elements}[name],
