@@ -15,3 +15,4 @@ A restored directory may have any gap, and a barred member's graph is not compar
 **Cost.** A node that stopped while it copied the log, or with an entry that a later leader replaced, now fails the check until it has run again.
 
 **What remains.** A log that lacks only the last 5 s of own blocks cannot be told from that of a lagging follower.
+`check_passes_log_without_last_records.py` in `testdata/known-issues` is expected to fail.

@@ -12,5 +12,6 @@
 - **Failed attempts.** None.
 - **What remains.** A lost proposal is erased without the check that it is closed, since its verdicts cannot be read without its salt.
   Such a check would refuse the erasure for good. The proposer needs a party's disclosure to close it, before the erasure as after it:
-  endtoend `TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure`.
+  endtoend `TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure`. `open_proposal_is_erased_while_lost.py` in
+  `testdata/known-issues` is expected to fail.
 - **Cost.** After such a change, imported decisions arrive with `may_repeat` instead of continuing exactly.
