@@ -8,9 +8,11 @@
 - **Fix.** The file `RESERVE-START` keeps 1 MiB after the reserve is released. A process that starts with under 256 KiB free takes
   that much, records itself, is counted, and then moves its segments. That also opens a node without an archive. After four such
   starts without space in between, or on a disk that was full before this release, the operator has to free a few bytes.
-- **Test.** node `TestNodeStartsAfterAnotherProgramHasTakenTheReserve` (needs root), datadir
+- **Test.** node `TestNodeStartsAfterAnotherProgramHasTakenTheReserve` and
+  `TestNodeThatStartsWithoutSpaceReplacesAStaleArchivedSegment` (both need root), datadir
   `TestStartReserveServesSeveralStartsAndReturnsWithTheSpace`, and the tester's script.
 - **Failed attempts.** On paper: replacing the file once no byte is free brings back 390 for a full old machine. Comparing
   modification times trusts two machines' clocks, and a merge renews the local one. Releasing space at each reopening would hand
   it all to a program that keeps writing.
 - **Cost.** 1 MiB of disk.
+- **What remains.** That fifth start: `fifth_start_without_space_stays_closed.py` in `testdata/known-issues` is expected to fail.
