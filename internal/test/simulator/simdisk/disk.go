@@ -138,6 +138,13 @@ func (d *Disk) GetReadBytes() int64 {
 	return d.current.readBytes
 }
 
+// GetFdCallCount returns how often the current process has asked for a descriptor, as each eviction from the page
+// cache does.
+func (d *Disk) GetFdCallCount() int {
+	defer d.lock()()
+	return d.current.fdCallCount
+}
+
 func (d *Disk) lock() (unlock func()) {
 	d.mutex.Lock()
 	return d.mutex.Unlock

@@ -103,7 +103,11 @@ func (f *file) Stat() (fs.FileInfo, error) {
 
 func (f *file) SyncData() error { return f.Sync() }
 
-func (*file) Fd() uintptr { return vfs.InvalidFd }
+func (f *file) Fd() uintptr {
+	defer f.fileSystem.disk.lock()()
+	f.fileSystem.fdCallCount++
+	return vfs.InvalidFd
+}
 
 type fileInfo struct {
 	name        string

@@ -16,6 +16,8 @@ type fileSystem struct {
 	root      *inode
 	faults    *faults
 	readBytes int64
+	// fdCallCount counts the calls of Fd.
+	fdCallCount int
 }
 
 func splitPath(name string) []string {
