@@ -9,9 +9,20 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
+
+// formatUnknownIDs returns count lines with IDs that differ from id in their sequences.
+func formatUnknownIDs(id block.ID, count int) string {
+	var lines strings.Builder
+	for range count {
+		id.Sequence++
+		lines.WriteString(id.String() + "\n")
+	}
+	return lines.String()
+}
 
 func TestCommandsForAllNodesFailIfTheProfileMissesOne(t *testing.T) {
 	t.Parallel()
@@ -25,14 +36,14 @@ func TestCommandsForAllNodesFailIfTheProfileMissesOne(t *testing.T) {
 	for _, arguments := range [][]string{{"reload"}, {"status", "--wait", "1ms"}, {"access-log"}} {
 		requireLaceFails(t, "node 2", append(arguments, "--profile", path)...)
 	}
-	// The other nodes are searched for every ID.
-	ids := []string{o.appendRecord().String(), o.appendRecord().String()}
-	_, err = o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: ids[1]})
+	// The other nodes are searched for every group of IDs.
+	id := o.appendRecord()
+	_, err = o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
 	requireNoError(t, err)
-	listPath := writeTemporaryFile(t, "ids", strings.Join(ids, "\n"))
+	listPath := writeTemporaryFile(t, "ids", formatUnknownIDs(id, lacev1.MaxAccessLogIDs)+id.String())
 	output, _, err := tryLace(t, "access-log", "--from-file", listPath, "--profile", path)
-	if err == nil || !strings.Contains(output, ids[1]) {
-		t.Errorf("access-log prints %q with error %v, expected the read of %s and an error", output, err, ids[1])
+	if err == nil || !strings.Contains(output, id.String()) {
+		t.Errorf("access-log prints %q with error %v, expected the read of %s and an error", output, err, id)
 	}
 	requireLaceFails(t, "the call for node 2 reached node 1",
 		"override", "siblings", "--node", "2", "--accept-risk", "--profile", path)
@@ -75,7 +86,7 @@ func TestSearchOfManyIDsPrintsADamagedLineOnce(t *testing.T) {
 	requireNoError(t, os.MkdirAll(directory, 0o700))
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "access-00000001.jsonl"), []byte("corrupt\n"), 0o600))
 	startAll(o)
-	listPath := writeTemporaryFile(t, "ids", o.appendRecord().String()+"\n"+o.appendRecord().String())
+	listPath := writeTemporaryFile(t, "ids", formatUnknownIDs(o.appendRecord(), lacev1.MaxAccessLogIDs+1))
 	if output := runLace(
 		t,
 		"--profile",
@@ -88,5 +99,29 @@ func TestSearchOfManyIDsPrintsADamagedLineOnce(t *testing.T) {
 		"damaged",
 	) != 1 {
 		t.Errorf("the search prints %q, expected one damaged line", output)
+	}
+}
+
+// Only a single search returns the entries of several IDs in the order of the log.
+func TestSearchOfManyIDsTakesOneSearchPerGroup(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	first, last := o.appendRecord(), o.appendRecord()
+	for _, id := range []block.ID{last, first} {
+		_, err := o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
+		requireNoError(t, err)
+	}
+	list := first.String() + "\n" + formatUnknownIDs(first, lacev1.MaxAccessLogIDs-2) + last.String()
+	output := runLace(t, "--profile", o.Profile, "access-log", "--from-file", writeTemporaryFile(t, "ids", list))
+	lastOffset, firstOffset := strings.Index(
+		output,
+		" read "+last.String(),
+	), strings.Index(
+		output,
+		" read "+first.String(),
+	)
+	if lastOffset < 0 || firstOffset < lastOffset {
+		t.Errorf("the search prints %q, expected the read of %s and then that of %s", output, last, first)
 	}
 }
