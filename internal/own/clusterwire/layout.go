@@ -220,6 +220,7 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	c.CodeBool(&m.ReachesThird)
 	binenc.CodeList(c, &m.SigningKeys, maxKeyCount, func(key *block.PublicKey) { c.CodeArray(key[:]) })
 	c.CodeBool(&m.HasLedWithOverride)
+	c.CodeInteger(&m.DrawnHistory)
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {

@@ -196,6 +196,8 @@ type ConfirmationQuery struct {
 	SigningKeys []block.PublicKey
 	// HasLedWithOverride reports that the sender has led while the operator had overridden its wait for a sibling.
 	HasLedWithOverride bool
+	// DrawnHistory is the history that a leader has drawn since the sender's start or last confirmation, or 0.
+	DrawnHistory uint64
 }
 
 // PeerReport is what one node of a peer organization says that it holds of the own chain.

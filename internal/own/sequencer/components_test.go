@@ -381,7 +381,7 @@ func TestLeaderAssumesARestoreOnlyAfterABarrier(t *testing.T) {
 	published := f.consortium.Members[0].NewChain().Extend(2)
 	f.requireNoError(f.options.Store.Append([]*block.HashedRange{published}, f.clock.Now()))
 	leader, confirmer := &deposedLeader{fixture: f}, f.createComponents().confirmer
-	confirmer.node = leader
+	confirmer.node, confirmer.previousHistory = leader, leader.History()
 	f.requireNoError(confirmer.confirmChain())
 	if confirmer.isRestored {
 		t.Fatal("isRestored is set before the barrier")

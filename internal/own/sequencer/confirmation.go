@@ -73,7 +73,9 @@ type confirmer struct {
 	isRestoreSuspended bool
 	// previousHistory is the log's history at the node's start or at the last confirmation.
 	previousHistory uint64
-	waitingFor      string
+	// drawnHistory is the last history that this node has drawn, or has led after a sibling drew it, since then.
+	drawnHistory uint64
+	waitingFor   string
 
 	alarm      string
 	isExcluded bool
@@ -153,6 +155,7 @@ func (c *confirmer) query(nodeIndex int) {
 		SigningKeys:   c.adopter.listInstalledKeys(),
 
 		HasLedWithOverride: c.hasLedWithOverride,
+		DrawnHistory:       c.drawnHistory,
 	})
 }
 
@@ -244,7 +247,7 @@ func (c *confirmer) confirm(sequence uint64) {
 	}
 	c.isConfirmed, c.confirmedSequence = true, sequence
 	c.isOverridden, c.areSiblingsOverridden, c.hasLedWithOverride = false, false, false
-	c.previousHistory = c.node.History()
+	c.previousHistory, c.drawnHistory = c.node.History(), 0
 	c.waitingFor = ""
 	c.reports = newPeerReports(c.executor, c.graph)
 }

@@ -72,18 +72,38 @@ func (c *confirmer) overrideSiblings() { c.areSiblingsOverridden = !c.isConfirme
 // separateHistory takes the leader's next step toward a history that all three logs share with no disk from before a
 // restore or a bootstrap. It reports whether they have one, or need none.
 func (c *confirmer) separateHistory() (isSeparate bool, _ error) {
-	isNewChain := c.chain.Head().Sequence == 0 && (c.isBootstrap || c.node.History() == 0)
+	isNewChain := c.chain.Head().Sequence == 0 && (c.isBootstrap || c.previousHistory == 0)
 	if !c.isRestored && !isNewChain {
 		return true, nil
+	}
+	isHistoryNew := c.isHistoryNew()
+	if isHistoryNew {
+		c.drawnHistory = c.node.History() // The sibling that drew it may stop before the confirmation.
 	}
 	if nodeIndex := c.node.FindNodeWithoutTerm(); nodeIndex != cluster.NoNode && !c.areSiblingsOverridden {
 		c.waitingFor = fmt.Sprintf("node %d to store the log, because a restore or a bootstrap needs all three", nodeIndex)
 		return false, nil
 	}
-	if c.node.History() == c.previousHistory {
-		return false, c.node.BeginHistory()
+	if isHistoryNew {
+		return true, nil
 	}
-	return true, nil
+	if err := c.node.BeginHistory(); err != nil {
+		return false, err
+	}
+	c.drawnHistory = c.node.History()
+	c.querySiblings()
+	return false, nil
+}
+
+// isHistoryNew reports whether a leader of this restore or bootstrap has drawn the current history. Any other can have
+// come with the term of a disk from before it.
+func (c *confirmer) isHistoryNew() bool {
+	history := c.node.History()
+	isDrawn := history == c.drawnHistory
+	for _, nodeIndex := range c.node.SiblingIndexes() {
+		isDrawn = isDrawn || history == c.reports.getSiblingQuery(nodeIndex).DrawnHistory
+	}
+	return isDrawn && history > c.previousHistory
 }
 
 // GetAdoptedSequence returns a sequence that no adopted block exceeds. Such a block has no record and no idempotency
