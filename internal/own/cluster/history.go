@@ -31,17 +31,33 @@ func isAheadInHistory(candidate, other *clusterwire.RecoveryAnswer) bool {
 
 // isOutvoted reports whether candidate's log belongs to a history that the other two nodes have discarded. A silent
 // node is nil. A confirmed node has not restarted since its quorum confirmed it, so its disk was not rolled back.
-// Among three logs without data any may win, since the voter of a bootstrap's history can have been rolled back.
 func isOutvoted(candidate, first, second *clusterwire.RecoveryAnswer) bool {
 	return candidate != nil && first != nil && second != nil && !candidate.Chain.IsConfirmed &&
 		isAheadInHistory(candidate, first) && isAheadInHistory(candidate, second) &&
-		(!candidate.HasNoData || !first.HasNoData || !second.HasNoData)
+		!continuesBootstrap(candidate, first, second)
+}
+
+// continuesBootstrap reports whether first and second have no data, and one of them is from the bootstrap that began
+// candidate's log. They then only lag, since a node that voted for its history can have been rolled back. Beside a
+// candidate with data, that one must have no history: it has then completed no restore that discarded the data.
+func continuesBootstrap(candidate, first, second *clusterwire.RecoveryAnswer) bool {
+	isContinued := func(other *clusterwire.RecoveryAnswer) bool {
+		return other.FirstTerm != 0 && other.FirstTerm == candidate.FirstTerm &&
+			(candidate.HasNoData || getHistory(other.Last.Term) == 0)
+	}
+	return first.HasNoData && second.HasNoData && (isContinued(first) || isContinued(second))
 }
 
 // getOwnPosition returns the term and the last entry of this node.
 func (r *recovery) getOwnPosition() *clusterwire.RecoveryAnswer {
 	term, _ := r.Log.GetVote()
-	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last(), HasNoData: !r.hasData()}
+	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last(), FirstTerm: r.getFirstTerm(), HasNoData: !r.hasData()}
+}
+
+// getFirstTerm returns the term of the first entry, or 0 if the log is empty or that entry is unreadable.
+func (r *recovery) getFirstTerm() uint64 {
+	term, _ := r.Log.GetTerm(min(1, r.Log.Last().Index))
+	return term
 }
 
 func (r *recovery) isSelfOutvoted() bool {
@@ -131,7 +147,8 @@ func (r *recovery) compareHistories(peer *sibling) {
 		return isPrefix && awaitsOwnLog(copying) && empty.Last.Index == 0
 	}
 	isAwaited := awaitsOwnLog(answer) && awaitsOwnLog(other) ||
-		other != nil && (isCopyBesideEmpty(answer, other) || isCopyBesideEmpty(other, answer))
+		other != nil && (isCopyBesideEmpty(answer, other) || isCopyBesideEmpty(other, answer) ||
+			continuesBootstrap(r.getOwnPosition(), answer, other))
 	if answer.HasOwnHead || !r.isHeadContradicted && areBothEmpty {
 		r.releaseGraph()
 	} else if !r.isHeadContradicted && (isHistoryShared || isJoining || isAwaited) {
@@ -153,7 +170,8 @@ func (r *recovery) skipGraphOfOtherHistory() {
 	}
 	for _, current := range r.siblings {
 		stale := r.siblings.getOther(current).answer
-		if isSameHistory(own, current.answer.Last) && current.answer.Last.Index > 0 && !isSameHistory(own, stale.Last) {
+		if isSameHistory(own, current.answer.Last) && current.answer.Last.Index > 0 && !isSameHistory(own, stale.Last) &&
+			(stale.HasNoData || !continuesBootstrap(stale, r.getOwnPosition(), current.answer)) {
 			r.Graph.RecoverFromOneSibling(current.nodeIndex)
 		}
 	}

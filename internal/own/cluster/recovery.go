@@ -129,6 +129,7 @@ func (r *recovery) answerQueries() error {
 func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnswer, err error) {
 	answer = &clusterwire.RecoveryAnswer{
 		Last:       r.Log.Last(),
+		FirstTerm:  r.getFirstTerm(),
 		Chain:      r.Application.GetChainState(),
 		HasPromise: r.record.Promise == peer.getRaftID(),
 		HasVoucher: r.record.Voucher == peer.getRaftID(),

@@ -192,7 +192,7 @@ func (m *RecoveryQuery) code(c *binenc.Codec) {
 }
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {
-	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index)
+	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index, &m.FirstTerm)
 	c.CodeBool(&m.HasPromise)
 	c.CodeBool(&m.IsExcluded)
 	c.CodeBool(&m.HasVoucher)

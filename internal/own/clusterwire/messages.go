@@ -149,6 +149,8 @@ type RecoveryQuery struct {
 type RecoveryAnswer struct {
 	Term uint64
 	Last raftlog.Position
+	// FirstTerm is the term of the first entry, or 0. It is random, and so identifies the bootstrap that began the log.
+	FirstTerm uint64
 	// Match is the entry that the sender, if it is the leader, believes the receiver to hold.
 	Match raftlog.Position
 	Chain ChainState

@@ -102,3 +102,35 @@ func TestOnlyCompleteLogStartsBesideAPartialCopyAndAnEmptyNode(t *testing.T) {
 	s.WaitUntilReady()
 	s.CheckFinalState()
 }
+
+func TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory(t *testing.T) {
+	t.Parallel()
+	s := New(t, Config{Seed: *firstSeed, Log: getLog(), OrganizationCount: 1})
+	o := s.Organizations[0]
+	if !s.Clock.RunUntil(5*time.Second, func() bool { return o.FindLeader() != nil }) {
+		t.Fatal("no node leads")
+	}
+	s.Clock.RunFor(30 * time.Millisecond) // All three store the first entry before the leader's next tick.
+	absent := o.FindLeader()
+	rolledBack := absent.listSiblings()[0]
+	if history := absent.Core().Sequencer.Status().History; history != 0 {
+		t.Fatalf("%v has begun history %d, expected none", absent, history)
+	}
+	absent.Kill()
+	snapshot := rolledBack.Disk.TakeSnapshot()
+	for _, node := range o.listRunning() {
+		node.Core().Sequencer.OverrideSiblings()
+		node.Core().Replica.OverrideRecovery()
+	}
+	id := o.appendAndWait(1)[0].ID
+	s.Clock.RunFor(time.Second)
+	o.PowerOff()
+	rolledBack.RollBack(snapshot)
+	o.Start()
+	if !s.Clock.RunUntil(5*time.Second, rolledBack.Core().Replica.IsRecovered) ||
+		rolledBack.Core().Store.Durable().Head(o.ID).Sequence < id.Sequence {
+		t.Fatalf("%v has not recovered block %v", rolledBack, id)
+	}
+	s.WaitUntilReady()
+	s.CheckFinalState()
+}

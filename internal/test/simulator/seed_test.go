@@ -87,17 +87,7 @@ func TestNodeRepairsASegmentThatArrivingBlocksPointInto(t *testing.T) {
 }
 
 // Seed 5002088 rolls back one of two nodes that have begun the first history without the third.
-func TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
+func TestRecordsSurviveARollbackAfterAnOverrideAtTheFirstStart(t *testing.T) {
+	t.Parallel()
 	RunSeed(t, 5002088, getLog())
-}
-
-// Seed 5002870 empties all three disks before the first append, and later returns one of the earlier disks.
-func TestOldDiskWithoutDataStopsNoSibling(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
-	RunSeed(t, 5002870, getLog())
 }

@@ -108,3 +108,30 @@ func TestLeadersOfOneRestoreDrawOneHistory(t *testing.T) {
 		t.Fatalf("term %d follows term %d, expected three more elections in the same history", status.Term, drawn.Term)
 	}
 }
+
+func TestDiskWithoutDataFromAnEarlierBootstrapStopsNoSibling(t *testing.T) {
+	t.Parallel()
+	// The old disk's history is the higher one in about half of the seeds.
+	for seed := range testtool.SelectCaseCount[uint64](12) {
+		c := startCluster(t, seed)
+		stale, restarted, running := c.nodes[0], c.nodes[1], c.nodes[2]
+		snapshot := stale.disk.TakeSnapshot()
+		c.startRestored(nil)
+		c.waitUntilReady()
+		c.configure = func(options *sequencer.Options) { options.Bootstrap = false }
+		stale.kill()
+		restarted.kill()
+		stale.disk.Restore(snapshot)
+		c.startAll()
+		c.clock.RunFor(5 * time.Second)
+		restarted.appendRecords(1)
+		running.appendRecords(1)
+		if !stale.isReady() {
+			stale.checkWaiting("an operator")
+			stale.kill()
+			stale.disk.Wipe()
+			stale.start()
+		}
+		c.checkAcknowledged()
+	}
+}

@@ -1,5 +1,0 @@
-"""No node stops when a disk from an earlier bootstrap returns, and no log has any data yet."""
-
-from go_test_helper import run_go_test
-
-run_go_test("./internal/test/simulator", "TestOldDiskWithoutDataStopsNoSibling", "lacks entries that this node has")
