@@ -11,7 +11,8 @@
   the chain in 1 of 500 of those seeds.
 - **Failed attempts.** None. Serials on promises, the first idea, are not needed.
 - **Cost.** One more message type. A partner that restarts during the cut cannot start without the other's answer, and so grants
-  no release until their link returns. Relaying a recovery would need the graph's too.
+  no release until their link returns. The graph's recovery is relayed since [466](466-cut-between-starting-nodes.md). The
+  log's is not, because its answer is also the step that fences the earlier process.
   `testdata/known-issues/partner_restarts_during_cut.py` shows that.
 
 ## Why it is safe

@@ -19,7 +19,9 @@ type recovery struct {
 	// hasOwnBlocks is set once a node that is low on space holds the own blocks that its siblings held.
 	hasOwnBlocks atomic.Bool
 	targets      []*siblingTarget
-	waitingFor   string
+	// relayedTargets each stand for both siblings.
+	relayedTargets []*siblingTarget
+	waitingFor     string
 	// isSufficient has the siblings whose frontier is accepted in place of both.
 	isSufficient [network.NodeCount]bool
 	// resumable has the siblings that suffice after ResumeRecovery.
@@ -44,6 +46,7 @@ func newRecovery(options *Options) *recovery {
 	for nodeIndex := range network.NodeCount {
 		if nodeIndex != options.Self.NodeIndex {
 			created.targets = append(created.targets, &siblingTarget{nodeIndex: nodeIndex})
+			created.relayedTargets = append(created.relayedTargets, &siblingTarget{nodeIndex: nodeIndex, needsThird: true})
 		}
 	}
 	// A store discards the end of its log if it cannot repair it, and either sibling may lack those blocks.
@@ -114,6 +117,7 @@ func (r *Replica) updateOverride() {
 func (r *Replica) updateRecovery() {
 	state := r.recovery
 	state.waitingFor = ""
+	r.updateRelayedTargets()
 	if r.IsRecovered() {
 		return
 	}
@@ -144,7 +148,7 @@ func (r *Replica) holdsSiblingsOwnBlocks() bool {
 func (r *recovery) hasSufficientFrontier() bool {
 	return slices.ContainsFunc(r.targets, func(target *siblingTarget) bool {
 		return target.hasFrontier && r.isSufficient[target.nodeIndex]
-	})
+	}) || slices.ContainsFunc(r.relayedTargets, func(target *siblingTarget) bool { return target.isReached.Load() })
 }
 
 func (r *Replica) describeRecoveryWait() string {

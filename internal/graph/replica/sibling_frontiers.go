@@ -29,6 +29,8 @@ type siblingFrontier struct {
 	forked []block.MemberID
 	// isTruncated is set if missing omits the forks.
 	isTruncated bool
+	// holdsThird has the meaning that it has in wire.FrontierAnswer.
+	holdsThird bool
 }
 
 // frontierRequest waits for a siblingFrontier.
@@ -51,6 +53,9 @@ type frontierLink struct {
 	queryRequestCount, answerRequestCount uint64
 	// received is the sibling's unanswered query, or nil.
 	received *wire.FrontierQuery
+	// needsThird is set once a query of the sibling has had NeedsThird. thirdTarget follows it.
+	needsThird  bool
+	thirdTarget *siblingTarget
 
 	retryAt    time.Time
 	retryDelay time.Duration
@@ -110,6 +115,7 @@ func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
 		digest, _ := f.durable.GetDigest(f.durable.ListForked())
 		sibling.Send(&wire.FrontierQuery{
 			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads), ForkDigest: digest,
+			NeedsThird: slices.ContainsFunc(state.asked, needsThird),
 		})
 	}
 	return true
@@ -121,12 +127,13 @@ func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
 }
 
 func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
-	isCounted := f.holders.isCounted(sibling.link)
+	isCounted, third := f.holders.isCounted(sibling.link), sibling.frontiers.thirdTarget
 	answer := &wire.FrontierAnswer{
 		CountsReceiver:        isCounted,
 		IsRecovered:           f.recovery.isComplete.Load(),
 		AreDocumentsRecovered: f.recovery.hasDocuments.Load(),
 		ExportableHead:        f.ownHolders.confirmed,
+		HoldsThird:            third != nil && third.isReached.Load(),
 		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
 			isCounted,
 	}
@@ -147,6 +154,7 @@ func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer
 func (f *siblingFrontiers) handleQuery(sender *connection, query *wire.FrontierQuery) {
 	if sender.neighbor.IsSibling() {
 		sender.frontiers.received = query
+		sender.frontiers.needsThird = sender.frontiers.needsThird || query.NeedsThird
 		f.sendMessages(sender)
 	}
 }
@@ -170,7 +178,7 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 	frontier := &siblingFrontier{
 		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
 		isQuorum: answer.CountsReceiver && f.holders.isCounted(sender.link),
-		forked:   answer.Forked, isTruncated: answer.IsTruncated,
+		forked:   answer.Forked, isTruncated: answer.IsTruncated, holdsThird: answer.HoldsThird,
 	}
 	deliver := func() {
 		state.asked = slices.DeleteFunc(state.asked, func(request frontierRequest) bool {

@@ -17,6 +17,9 @@ type siblingTarget struct {
 	nodeIndex int
 	// needsRecovered refuses the frontier of a sibling that is recovering.
 	needsRecovered bool
+	// needsThird refuses a frontier that does not cover the third node's.
+	needsThird  bool
+	isAbandoned bool
 
 	askedLink *connection
 	// onFrontier schedules the next updateTarget.
@@ -27,7 +30,8 @@ type siblingTarget struct {
 }
 
 func (t *siblingTarget) acceptFrontier(frontier *siblingFrontier) bool {
-	isUsable := !frontier.isTruncated && (frontier.isRecovered || !t.needsRecovered)
+	isUsable := !frontier.isTruncated && (frontier.isRecovered || !t.needsRecovered) &&
+		(frontier.holdsThird || !t.needsThird)
 	if isUsable {
 		t.hasFrontier, t.missing = true, frontier.missing
 		t.onFrontier()
@@ -37,7 +41,7 @@ func (t *siblingTarget) acceptFrontier(frontier *siblingFrontier) bool {
 
 func (*siblingTarget) needsHeads() bool { return true }
 
-func (t *siblingTarget) isFinished(time.Time) bool { return t.isReached.Load() }
+func (t *siblingTarget) isFinished(time.Time) bool { return t.isReached.Load() || t.isAbandoned }
 
 func (r *Replica) updateTarget(target *siblingTarget) {
 	if target == nil || target.isReached.Load() {

@@ -134,6 +134,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	for _, target := range r.partnerTargets {
 		r.updateTarget(target)
 	}
+	r.updateThirdTargets()
 	isLagging := r.freshness.isLagging(now)
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
 	fetches := r.fetcher.DescribeFetches()

@@ -295,6 +295,7 @@ func (m *HolderAnswer) code(c *codec) {
 func (m *FrontierQuery) code(c *codec) {
 	c.CodeBool(&m.NeedsHeads)
 	c.CodeArray(m.ForkDigest[:])
+	c.CodeBool(&m.NeedsThird)
 }
 
 func (m *FrontierAnswer) code(c *codec) {
@@ -306,6 +307,7 @@ func (m *FrontierAnswer) code(c *codec) {
 	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
 	binenc.CodeList(&c.Codec, &m.Heads, MaxFrontierHeadCount, c.codeID)
 	c.CodeBool(&m.IsTruncated)
+	c.CodeBool(&m.HoldsThird)
 }
 
 func (m *FetchCredit) code(c *codec) {

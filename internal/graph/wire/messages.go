@@ -240,6 +240,8 @@ type FrontierQuery struct {
 	NeedsHeads bool
 	// ForkDigest summarizes the sender's durable blocks of forked creators.
 	ForkDigest block.Hash
+	// NeedsThird asks the receiver to reach a frontier that the third node reports from now on.
+	NeedsThird bool
 }
 
 // FrontierAnswer tells a sibling what the sender holds durably.
@@ -257,6 +259,8 @@ type FrontierAnswer struct {
 	// Heads is the frontier. It has only the main branches if Forked is empty or IsTruncated is set.
 	Heads       []block.ID
 	IsTruncated bool
+	// HoldsThird reports that the sender has reached the frontier that the link's first NeedsThird asked for.
+	HoldsThird bool
 }
 
 // FetchCredit adds to a fetch's credit.

@@ -52,9 +52,10 @@ func listSampleMessages() []Message {
 		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
 		&AnchorQuery{Serial: 2, Anchors: []Anchor{{Position: 1 << 40, Checksum: 7}}},
 		&AnchorAnswer{Serial: 2, IsAbsent: true},
-		&FrontierQuery{NeedsHeads: true, ForkDigest: block.Hash{9}},
+		&FrontierQuery{NeedsHeads: true, ForkDigest: block.Hash{9}, NeedsThird: true},
 		&FrontierAnswer{
 			IsRecovered: true,
+			HoldsThird:  true,
 			Forked:      []block.MemberID{{1}},
 			Heads:       []block.ID{{Sequence: 3}},
 			IsTruncated: true,

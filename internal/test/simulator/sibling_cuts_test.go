@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/simulator/simnet"
 )
@@ -95,4 +97,55 @@ func (s *Simulation) cutRandomLinks(o *Organization) (heal func()) {
 		}
 	}
 	return s.Partition(func(from, to *Node) bool { return isBlocked[[2]*Node{from, to}] })
+}
+
+// TestSeedsOfACutBetweenTwoStartingNodes restarts all three nodes after two have exposed a block, and rolls one back. The
+// link between the first two that start fails before the third starts.
+func TestSeedsOfACutBetweenTwoStartingNodes(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
+		s := New(t, Config{Seed: seed, Log: getLog(), OrganizationCount: 2, Edges: [][2]int{{0, 1}}})
+		s.WaitUntilReady()
+		o, creator := s.Organizations[0], s.Organizations[1]
+		o.appendAndWait(1)
+		s.WaitForSync()
+		rolledBack := selectOne(s.random, o.Nodes...)
+		snapshot := rolledBack.Disk.TakeSnapshot()
+		lagging := selectOne(s.random, rolledBack.listSiblings()...)
+		lagging.Core().Replica.SetIngestPaused(true)
+		id := creator.appendAndWait(1)[0].ID
+		isExposed := func() bool {
+			return rolledBack.IsExposing(id) && len(rolledBack.Core().Replica.SelectUnconfirmed([]block.ID{id})) == 0
+		}
+		if !s.Clock.RunUntil(SyncTimeout, isExposed) {
+			t.Fatalf("%v does not expose block %v", rolledBack, id)
+		}
+		healPeers := s.Isolate(o.Nodes...)
+		o.PowerOff()
+		rolledBack.RollBack(snapshot)
+		last := selectOne(s.random, o.Nodes...)
+		for _, node := range last.listSiblings() {
+			node.Start()
+		}
+		s.Clock.RunFor(2 * time.Second)
+		heal := s.Partition(func(from, to *Node) bool {
+			return slices.Contains(last.listSiblings(), from) && slices.Contains(last.listSiblings(), to)
+		})
+		s.Clock.RunFor(s.Clock.DrawDuration(0, 2*simnet.SilenceTimeout))
+		last.Start()
+		areRecovered := func() bool {
+			for _, node := range o.Nodes {
+				if node.Core().Replica.IsRecovered() && !node.IsExposing(id) {
+					t.Fatalf("%v has recovered without block %v", node, id)
+				}
+			}
+			return !slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.Core().Replica.CheckCurrent() != nil })
+		}
+		if !s.Clock.RunUntil(SyncTimeout, areRecovered) {
+			t.Fatalf("a node serves no reads\n%s", s.describeNodes())
+		}
+		heal()
+		healPeers()
+		s.CheckFinalState()
+	})
 }

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// A starting node that has a link to only one sibling takes the third node's frontier through that sibling:
+//
+//  1. It sets NeedsThird in a FrontierQuery, once the third node has let it start Raft. No earlier process of its node
+//     index can then expose a block together with the third node.
+//  2. The sibling asks the third node for a frontier, and fetches it as usual.
+//  3. Once it holds that frontier durably, its answers on that link have HoldsThird, and so stand for both siblings.
+//
+// The sibling's own recovery would not do: it can precede a block that only the third node and this node's
+// rolled-back disk hold. See journal/bugs/466-cut-between-starting-nodes.md.
+
+// updateRelayedTargets is the starting node's part.
+func (r *Replica) updateRelayedTargets() {
+	for _, target := range r.recovery.relayedTargets {
+		target.isAbandoned = r.IsRecovered()
+		if !target.isAbandoned && (target.askedLink != nil || r.isOnlyCountedSibling(target.nodeIndex)) {
+			r.updateTarget(target)
+		}
+	}
+}
+
+// isOnlyCountedSibling is false for both siblings until the node has started Raft.
+func (r *Replica) isOnlyCountedSibling(nodeIndex int) bool {
+	siblings, _ := r.links.partition()
+	counted := slices.DeleteFunc(siblings, func(open *connection) bool { return !r.secondHolders.isCounted(open.link) })
+	return len(counted) == 1 && counted[0].link.Peer().NodeIndex == nodeIndex
+}
+
+// updateThirdTargets is the part of the sibling in the middle.
+func (r *Replica) updateThirdTargets() {
+	const nodeIndexSum = network.NodeCount * (network.NodeCount - 1) / 2
+	siblings, _ := r.links.partition()
+	for _, sibling := range siblings {
+		state := &sibling.frontiers
+		if state.needsThird && state.thirdTarget == nil {
+			state.thirdTarget = &siblingTarget{nodeIndex: nodeIndexSum - r.options.Self.NodeIndex - sibling.link.Peer().NodeIndex}
+		}
+		r.updateTarget(state.thirdTarget)
+	}
+}
+
+func needsThird(request frontierRequest) bool {
+	target, isTarget := request.(*siblingTarget)
+	return isTarget && target.needsThird
+}
