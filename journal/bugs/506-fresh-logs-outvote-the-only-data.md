@@ -12,7 +12,7 @@
   `TestRecordsSurviveARollbackAfterAnOverrideAtTheFirstStart`.
 - **Failed attempts.** Commit `b6fc1bbb` counted any two such logs as empty, and passed the seed. A model that acted as a tester
   then showed on real processes that it brought back [bug 54](54-rollback-across-restore.md), with no override: an old disk that
-  returned during another bootstrap gave its term to the others. It was reverted, and [530](530-restore-reuses-old-history.md) is the
+  returned during another bootstrap gave its term to the others. It was reverted, and [509](509-restore-reuses-old-history.md) is the
   gap that it had widened.
 - **Cost.** One more field in the recovery answer.
 - **What remains.** The same override and rollback after a restore, which the manual names as unsafe. Both other disks can then be

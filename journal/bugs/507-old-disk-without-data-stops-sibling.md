@@ -9,6 +9,6 @@
 - **Fix.** That exception now needs a log of the same bootstrap, which the first term identifies, as for
   [506](506-fresh-logs-outvote-the-only-data.md). A disk of another bootstrap is outvoted, and its own node asks to be emptied.
 - **Test.** sequencer `TestDiskWithoutDataFromAnEarlierBootstrapStopsNoSibling`. The seed takes another course since
-  [530](530-restore-reuses-old-history.md).
+  [509](509-restore-reuses-old-history.md).
 - **Failed attempts.** Letting a confirmed sibling outvote the old disk changed nothing: two restarts withdraw the confirmation.
 - **Cost.** None.

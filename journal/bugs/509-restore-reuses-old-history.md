@@ -1,4 +1,4 @@
-# 530: a restore or a bootstrap ended in an old history, and one rollback then lost records
+# 509: a restore or a bootstrap ended in an old history, and one rollback then lost records
 
 - **Found by** a model that acted as a tester, by reading. Another then showed it on real processes.
 - **How it showed.** An empty node had started Raft when a sibling came up with a backup or an old disk. The empty node later led,
