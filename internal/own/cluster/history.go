@@ -64,9 +64,14 @@ func (r *recovery) isSelfOutvoted() bool {
 	return isOutvoted(r.getOwnPosition(), r.siblings[0].answer, r.siblings[1].answer)
 }
 
-// hasValidAnswer reports whether peer has answered, and is not outvoted.
+// hasValidAnswer reports whether peer has answered, and is not outvoted. After an override, this node's disk stands in
+// for a silent third node's: with a term of peer's history, it could no longer outvote peer once that node is back.
 func (r *recovery) hasValidAnswer(peer *sibling) bool {
-	return peer.answer != nil && !isOutvoted(peer.answer, r.getOwnPosition(), r.siblings.getOther(peer).answer)
+	own, third := r.getOwnPosition(), r.siblings.getOther(peer).answer
+	if third == nil && r.isOverridden {
+		third = own
+	}
+	return peer.answer != nil && !isOutvoted(peer.answer, own, third)
 }
 
 // isHistoryDisputed reports that only the third node can tell whether this node's or peer's history is the current one.

@@ -350,3 +350,65 @@ func TestVoucherOnADiskFromBeforeARestoreDoesNotStopItsSiblings(t *testing.T) {
 		third.appendRecords(1)
 	}
 }
+
+func TestOverrideAtAnIntactNodeLetsNoDiskFromBeforeARestoreWin(t *testing.T) {
+	t.Parallel()
+	// The old disk's history is the higher one in about half of the seeds.
+	for seed := range testtool.SelectCaseCount[uint64](12) {
+		c := startCluster(t, seed)
+		stale, overridden, late := c.nodes[0], c.nodes[1], c.nodes[2]
+		stale.appendRecords(3)
+		c.checkAcknowledged()
+		snapshot := stale.disk.TakeSnapshot()
+		c.startRestored(nil)
+		c.waitUntilReady()
+		ids := late.appendRecords(10)
+		c.checkAcknowledged()
+		c.killAll()
+		stale.disk.Restore(snapshot)
+		stale.start()
+		overridden.start()
+		c.clock.RunFor(time.Second)
+		overridden.OverrideSiblings()
+		c.clock.RunFor(time.Second)
+		late.start()
+		c.waitUntil("two ready nodes", func() bool { return overridden.isReady() && late.isReady() })
+		for _, id := range ids {
+			if content, err := late.readContent(id); err != nil || content.State != sequencer.ContentAvailable {
+				t.Fatalf("seed %d: block %d has state %d and error %v, expected its record", seed, id.Sequence, content.State, err)
+			}
+		}
+	}
+}
+
+func TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords(t *testing.T) {
+	t.Parallel()
+	for _, isThirdReplaced := range []bool{false, true} {
+		c := startCluster(t, 1)
+		holder, lagging, third := c.nodes[0], c.nodes[1], c.nodes[2]
+		holder.appendRecords(3)
+		c.checkAcknowledged()
+		c.startRestored(holder.takeBackup())
+		lagging.kill()
+		c.clock.RunFor(time.Second)
+		holder.OverrideSiblings()
+		third.OverrideSiblings()
+		c.waitUntil("a ready node", holder.isReady)
+		holder.appendRecords(3)
+		c.killAll()
+		holder.start()
+		lagging.start()
+		c.clock.RunFor(time.Second)
+		lagging.OverrideSiblings()
+		c.clock.RunFor(time.Second)
+		if isThirdReplaced {
+			third.disk.Wipe()
+		} else {
+			holder.OverrideSiblings()
+			c.waitUntil("a ready node", lagging.isReady)
+		}
+		third.start()
+		c.waitUntilReady()
+		c.checkAcknowledged()
+	}
+}
