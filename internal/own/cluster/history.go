@@ -80,6 +80,23 @@ func (r *recovery) isHistoryDisputed(peer *sibling) bool {
 	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own)
 }
 
+// findRivalBesideEmpty returns a sibling from a lower history with data that this log would replace, if the other is
+// empty, and otherwise nil. Either disk can be the old one, and the empty node would vote for the higher history.
+func (r *recovery) findRivalBesideEmpty() *sibling {
+	if r.isOverridden || r.findSilentSibling() != nil {
+		return nil
+	}
+	for _, peer := range r.siblings {
+		if r.siblings.getOther(peer).answer.Last.Index == 0 && !peer.answer.HasNoData &&
+			getHistory(peer.answer.Last.Term) < getHistory(r.Log.Last().Term) {
+			if isPrefix, _ := r.holdsEntry(peer.answer.Last); !isPrefix { // An unreadable entry proves nothing.
+				return peer
+			}
+		}
+	}
+	return nil
+}
+
 // holdGraph keeps the graph to itself. A disk from before a restore can have signed blocks whose sequences were signed
 // again, and any neighbor that saw one would convict the organization. Raft does not start until the log is known to
 // be of the siblings' history, so that it still tells the disk's history after another restart. The graph can be older

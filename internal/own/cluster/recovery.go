@@ -247,7 +247,7 @@ func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
 	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified ||
-		r.isAwaitingPartner() {
+		r.isAwaitingPartner() || r.findRivalBesideEmpty() != nil {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
@@ -355,6 +355,10 @@ func (r *recovery) describeWait() string {
 	case !r.consensus.isStarted() && r.isSelfOutvoted():
 		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
 			"keep a copy of its own chain, and empty its data directory"
+	case !r.consensus.isStarted() && r.findRivalBesideEmpty() != nil:
+		const format = "an operator, because either this disk or that of node %d is from before a restore, and the third " +
+			"is empty; keep a copy of the old one's own chain, and empty its data directory"
+		return fmt.Sprintf(format, r.findRivalBesideEmpty().nodeIndex)
 	case r.isAwaitingPartner():
 		return "a sibling to recover from its partner, for a few seconds at most"
 	case !r.consensus.isStarted() && r.findSilentSibling() == nil:

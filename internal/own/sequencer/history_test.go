@@ -412,3 +412,36 @@ func TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords(t *testing.T) {
 		c.checkAcknowledged()
 	}
 }
+
+func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
+	t.Parallel()
+	// The old disk's history is the higher one in about half of the seeds.
+	for seed := range testtool.SelectCaseCount[uint64](16) {
+		c := startCluster(t, seed)
+		stale, intact, empty := c.nodes[0], c.nodes[1], c.nodes[2]
+		stale.appendRecords(3)
+		c.checkAcknowledged()
+		snapshot := stale.disk.TakeSnapshot()
+		c.startRestored(nil)
+		c.waitUntilReady()
+		intact.appendRecords(10)
+		c.checkAcknowledged()
+		stale.kill()
+		empty.kill()
+		if isJointRestart := seed%2 == 0; isJointRestart {
+			intact.kill()
+		}
+		stale.disk.Restore(snapshot)
+		empty.disk.Wipe()
+		c.startAll()
+		c.clock.RunFor(10 * time.Second)
+		if status := intact.Status(); status.Alarm != "" || status.LeaderIndex == stale.peer.NodeIndex {
+			t.Fatalf("seed %d: the intact node has status %+v, expected no alarm and another leader", seed, status)
+		}
+		stale.kill()
+		stale.disk.Wipe()
+		stale.start()
+		c.waitUntilReady()
+		c.checkAcknowledged()
+	}
+}
