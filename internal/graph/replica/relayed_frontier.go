@@ -40,7 +40,9 @@ func (r *Replica) updateThirdTargets() {
 	for _, sibling := range siblings {
 		state := &sibling.frontiers
 		if state.needsThird && state.thirdTarget == nil {
-			state.thirdTarget = &siblingTarget{nodeIndex: nodeIndexSum - r.options.Self.NodeIndex - sibling.link.Peer().NodeIndex}
+			state.thirdTarget = &siblingTarget{
+				nodeIndex: nodeIndexSum - r.options.Self.NodeIndex - sibling.link.Peer().NodeIndex,
+			}
 		}
 		r.updateTarget(state.thirdTarget)
 	}

@@ -51,7 +51,12 @@ func continuesBootstrap(candidate, first, second *clusterwire.RecoveryAnswer) bo
 // getOwnPosition returns the term and the last entry of this node.
 func (r *recovery) getOwnPosition() *clusterwire.RecoveryAnswer {
 	term, _ := r.Log.GetVote()
-	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last(), FirstTerm: r.getFirstTerm(), HasNoData: !r.hasData()}
+	return &clusterwire.RecoveryAnswer{
+		Term:      term,
+		Last:      r.Log.Last(),
+		FirstTerm: r.getFirstTerm(),
+		HasNoData: !r.hasData(),
+	}
 }
 
 // getFirstTerm returns the term of the first entry, or 0 if the log is empty or that entry is unreadable.
