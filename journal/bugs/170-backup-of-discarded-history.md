@@ -20,3 +20,4 @@ at the last block that a peer has confirmed: a node that restarts in a partition
 
 **What remains.** Three volume snapshots of the discarded history are used as they are, and still convict. So can a merged range
 that holds both witnessed and discarded blocks.
+`marked_snapshots_of_discarded_history_convict.py` and `restore_keeps_end_of_merged_range.py` in `testdata/known-issues` are expected to fail.

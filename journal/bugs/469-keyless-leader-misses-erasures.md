@@ -12,3 +12,5 @@
   may have a failed token. So a retired key that only followers have counts as destroyed, which is the rest of 174.
 - **Cost.** One more field in the query, and an election. If only a node that cannot lead has the key, the restore waits until
   the key is installed on another, and the status says so.
+- **What remains.** A restore waits while the only node with the key lacks its link to a sibling.
+  `cut_at_only_key_holder_stops_restore.py` in `testdata/known-issues` is expected to fail.

@@ -43,3 +43,22 @@ func TestCopyOmitsOnlyTheUnwitnessedEndOfAChain(t *testing.T) {
 		}
 	}
 }
+
+// The range has one signature, on its last block, so it cannot be cut after the witnessed one.
+func TestCopyOmitsTheUnwitnessedEndOfAMergedRange(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	members := testnetwork.New(1, 2)
+	own, other := members.Members[0].NewChain(), members.Members[1].NewChain()
+	options := Options{FS: simdisk.New(1).FS(), Directory: "source", NetworkID: members.ID}
+	source, merged := must(Open(options)), own.Extend(2)
+	witnessed := block.ID{Creator: merged.Creator, Sequence: 1, Hash: merged.Hashes[0]}
+	group := []*block.HashedRange{merged, other.Extend(1, witnessed)}
+	if err := errors.Join(source.Append(group, time.Unix(1, 0)), source.Flush(), source.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	if must(CopyWithoutUnwitnessed(options, "target", merged.Creator, func(*block.Range) {})) == 0 {
+		t.Error("the copy keeps the signature of a block that no other member points to")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -120,4 +121,33 @@ func TestRestoredBarredMemberReadsWithoutAWorkingSigningKey(t *testing.T) {
 	c.clock.RunFor(20 * time.Second)
 	c.expectContentState(ids[0], sequencer.ContentAvailable)
 	c.expectContentState(ids[1], sequencer.ContentErased)
+}
+
+func TestRestoreEndsBesideACutLinkAtTheOnlyNodeWithTheSigningKey(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	c := startCluster(t, 1)
+	empty := c.nodes[0].takeBackup()
+	id := c.nodes[0].appendRecords(1)[0]
+	newer := c.nodes[0].takeBackup()
+	c.restartFromBackup(empty)
+	c.nodes[0].countErasures(id)
+	c.clock.RunFor(time.Second)
+	c.installKeys()
+	holder, distant := c.nodes[0], c.nodes[2]
+	holder.keyring.SetKeys(c.watchKey(c.member.SigningKey, c.member.Credential))
+	c.startRestored(newer)
+	c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+	c.links.Partition(func(from, to network.Peer) bool {
+		return from == holder.peer && to == distant.peer || from == distant.peer && to == holder.peer
+	})
+	hasEnded := c.clock.RunUntil(time.Minute, holder.isReady)
+	c.links.Heal()
+	c.clock.RunFor(time.Minute)
+	c.waitUntil("the confirmation", holder.isReady)
+	c.expectContentState(id, sequencer.ContentErased)
+	if !hasEnded {
+		t.Error("the restore has ended only after the link's return")
+	}
 }
