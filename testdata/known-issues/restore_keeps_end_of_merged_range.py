@@ -2,4 +2,6 @@
 
 from go_test_helper import run_go_test
 
-run_go_test("./internal/graph/blockstore", "TestCopyOmitsTheUnwitnessedEndOfAMergedRange", "the copy keeps the signature")
+run_go_test(
+    "./internal/graph/blockstore", "TestCopyOmitsTheUnwitnessedEndOfAMergedRange", "the copy keeps the signature"
+)

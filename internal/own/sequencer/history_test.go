@@ -428,7 +428,8 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		c.checkAcknowledged()
 		stale.kill()
 		empty.kill()
-		if isJointRestart := seed%2 == 0; isJointRestart {
+		isJointRestart := seed%2 == 0
+		if isJointRestart {
 			intact.kill()
 		}
 		stale.disk.Restore(snapshot)
@@ -437,6 +438,9 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		c.clock.RunFor(10 * time.Second)
 		if status := intact.Status(); status.Alarm != "" || status.LeaderIndex == stale.peer.NodeIndex {
 			t.Fatalf("seed %d: the intact node has status %+v, expected no alarm and another leader", seed, status)
+		}
+		if *runsKnownIssues && !isJointRestart && !intact.isReady() { // It is expected to fail.
+			t.Errorf("seed %d: the running node is not ready beside the old disk", seed)
 		}
 		stale.kill()
 		stale.disk.Wipe()
