@@ -60,6 +60,7 @@ func countRanges(t *testing.T, scanner *Scanner) (count int) {
 func measureHeapBytes() int64 {
 	var statistics runtime.MemStats
 	runtime.GC()
+	runtime.GC() // The first leaves the contents of each sync.Pool in its victim cache.
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.HeapAlloc)
 }
