@@ -43,7 +43,8 @@ func TestCallsFailOver(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, connected %t", name, isConnected), func(t *testing.T) {
 				t.Parallel()
 				cluster := startFakeCluster(t)
-				writer, reader := cluster.newClient(t, Options{}), cluster.newClient(t, Options{})
+				options := Options{FailoverTimeout: defaultFailoverTimeout}
+				writer, reader := cluster.newClient(t, options), cluster.newClient(t, options)
 				if isConnected {
 					mustAppend(t, writer, "before")
 					if _, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil {
@@ -75,10 +76,13 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 	cluster := startFakeCluster(t)
 	api := cluster.newClient(t, Options{})
 	var callers sync.WaitGroup
+	// A refusal that follows a lost attempt is unavailable, so the node is killed only after the refusals.
+	refusalsDone := make(chan struct{})
 	for caller := range callerCount {
 		callers.Go(func() {
 			for i := range appendCount {
 				if caller == 0 && i == appendCount/2 {
+					<-refusalsDone
 					cluster.nodes[0].kill()
 				}
 				mustAppend(t, api, fmt.Sprint(caller, "-", i))
@@ -94,6 +98,7 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 			t.Errorf("Append = %v, expected code %v", err, expected)
 		}
 	}
+	close(refusalsDone)
 	callers.Wait()
 	if count := cluster.getBlockCount(); count != callerCount*appendCount {
 		t.Errorf("chain has %d blocks, expected %d", count, callerCount*appendCount)
@@ -160,7 +165,8 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	t.Run("paused node", func(t *testing.T) {
 		cluster := startFakeCluster(t)
 		var pauseOnce sync.Once
-		_, err := follow(t, cluster.newClient(t, Options{FirstNode: 2}), func(head string) bool {
+		api := cluster.newClient(t, Options{FirstNode: 2, FailoverTimeout: defaultFailoverTimeout})
+		_, err := follow(t, api, func(head string) bool {
 			if head == "2:1:1s" {
 				pauseOnce.Do(func() {
 					cluster.nodes[2].pause.Lock()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/pem"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -86,8 +88,10 @@ func startCluster(t *testing.T, newHandler func(*fakeNode) lacev1.LaceServiceHan
 	return c
 }
 
+// newClient defaults to a FailoverTimeout of one minute, so that a stall of the test process causes no failover.
 func (c *fakeCluster) newClient(t *testing.T, options Options) *Client {
 	t.Helper()
+	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, time.Minute)
 	api, err := New(c.profile, options)
 	if err != nil {
 		t.Fatal(err)

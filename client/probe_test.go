@@ -80,7 +80,8 @@ func TestSlowCallOnAHealthyNodeIsNotRepeated(t *testing.T) {
 		checks <- struct{}{}
 		serve(w, request)
 	})
-	status, err := cluster.newClient(t, Options{}).GetStatus(t.Context(), &lacev1.GetStatusRequest{})
+	api := cluster.newClient(t, Options{FailoverTimeout: defaultFailoverTimeout})
+	status, err := api.GetStatus(t.Context(), &lacev1.GetStatusRequest{})
 	if err != nil || status.GetNodeIndex() != 0 {
 		t.Errorf("GetStatus = %v, %v, expected the answer of node 0", status, err)
 	}

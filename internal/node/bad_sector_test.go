@@ -71,11 +71,12 @@ func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
 	api, payload := openClient(t, organization.Profile), []byte("stored before the sectors fail")
 	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{Payload: payload})
 	requireNoError(t, err)
+	first := openFirstNodeClient(t, organization.Profile)
 	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
-	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	_, err = first.GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
 	for range 100 { // so that the access log has a second page
-		_, err = api.Node(0).GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
+		_, err = first.GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
 		requireNoError(t, err)
 	}
 	stop()
@@ -92,9 +93,9 @@ func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
 	}
 	startNode(t, configs[0], faulty)
 	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
-	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	_, err = first.GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
-	content, err := api.Node(0).GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
+	content, err := first.GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
 	if err != nil || !bytes.Equal(content.GetPayload(), payload) {
 		t.Errorf("GetContent gives %q and the error %v, expected %q", content.GetPayload(), err, payload)
 	}

@@ -66,8 +66,18 @@ func startNode(t *testing.T, settings *config.Config, fs vfs.FS) (stop func()) {
 }
 
 func openClient(t *testing.T, profilePath string) *client.Client {
-	profile, err := client.LoadProfile(profilePath)
-	requireNoError(t, err)
+	return newClient(t, testnetwork.Must(client.LoadProfile(profilePath)))
+}
+
+// openFirstNodeClient returns a client of node 0 alone. Unlike Client.Node, it repeats a call after "unavailable",
+// which a ready node answers if its sibling stalls.
+func openFirstNodeClient(t *testing.T, profilePath string) *client.Client {
+	profile := testnetwork.Must(client.LoadProfile(profilePath))
+	profile.Endpoints = profile.Endpoints[:1]
+	return newClient(t, profile)
+}
+
+func newClient(t *testing.T, profile client.Profile) *client.Client {
 	api, err := client.New(profile, client.Options{FailoverTimeout: 3 * time.Second})
 	requireNoError(t, err)
 	t.Cleanup(api.Close)
@@ -126,7 +136,7 @@ func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
 	isFull.Store(false)
 	waitForAnswer(t, monitoringURL+"/readyz", "200 ok")
 	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
-	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	_, err = openFirstNodeClient(t, organization.Profile).GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
 }
 
@@ -161,7 +171,7 @@ func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
 	requireNoError(t, err)
 	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
 	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
-	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	_, err = openFirstNodeClient(t, organization.Profile).GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
 	for _, stop := range stops {
 		stop()

@@ -83,17 +83,18 @@ func TestCallsEndWhileAReadHangsAndResumeAfterwards(t *testing.T) {
 	defer cancel()
 	receipt, err := api.Append(ctx, &lacev1.AppendRequest{Payload: []byte("content")})
 	requireNoError(t, err)
-	readBlock := func() error {
+	first := openFirstNodeClient(t, organization.Profile)
+	readBlock := func(node lacev1.LaceServiceClient) error {
 		request := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
-		_, err := api.Node(0).GetBlock(ctx, request)
+		_, err := node.GetBlock(ctx, request)
 		return err
 	}
-	requireNoError(t, readBlock())
+	requireNoError(t, readBlock(first))
 
 	isHanging.Store(true)
 	// The first call hangs in its read, and the second is refused.
 	for range 2 {
-		err := readBlock()
+		err := readBlock(api.Node(0))
 		if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), errReadStalled.Error()) {
 			t.Fatalf("GetBlock gave %v, expected unavailable because of the read", err)
 		}
@@ -107,5 +108,5 @@ func TestCallsEndWhileAReadHangsAndResumeAfterwards(t *testing.T) {
 
 	release()
 	waitForAnswer(t, readinessURL, "200 ok")
-	requireNoError(t, readBlock())
+	requireNoError(t, readBlock(first))
 }

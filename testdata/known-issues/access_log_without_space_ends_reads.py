@@ -4,7 +4,7 @@ Another program fills the 128 MiB volumes (tmpfs; needs root) of all three nodes
 all but an eighth of that reserve too, as the access log does after enough reads. --control leaves the reserve.
 """
 
-from lacetest import *
+from known_limits_helper import *
 
 
 def fill_volume(node, name, free_bytes):
@@ -25,7 +25,7 @@ with Network(2, is_started=False) as network:
     for node in nodes:
         network.mount_data(node, "-t", "tmpfs", "-o", "size=128m", "tmpfs")
     network.start_nodes(network.nodes)
-    block_id = nodes[0].call_api("Append", {"payload": encode_base64(b"kept")})[1]["id"]
+    block_id = append_record(nodes[0], b"kept")
     wait_for_reserve(True)
     for node in nodes:
         fill_volume(node, "first.bin", 1 << 20)

@@ -4,14 +4,14 @@ Another program fills one follower's 128 MiB volume (tmpfs; needs root). The two
 reserve, and the leader is killed. A survivor must serve an early record, and erase it. --control appends nothing.
 """
 
-from lacetest import *
+from known_limits_helper import *
 
 with Network(2, is_started=False) as network:
     nodes = network.organizations[0]
     for node in nodes:
         network.mount_data(node, "-t", "tmpfs", "-o", "size=128m", "tmpfs")
     network.start_nodes(network.nodes)
-    block_id = nodes[0].call_api("Append", {"payload": encode_base64(b"early")})[1]["id"]
+    block_id = append_record(nodes[0], b"early")
     leader = network.find_leader(0)
     full = next(node for node in nodes if node is not leader)
     reserve_path = full.data_directory / "RESERVE"
@@ -25,8 +25,8 @@ with Network(2, is_started=False) as network:
     for _ in range(0 if "--control" in sys.argv else 64):
         require(wait_until(lambda: leader.call_api("Append", request)[0] == "ok", 30) is not None, "setup: no append")
     time.sleep(2)
+    require(wait_until(lambda: network.find_leader(0) is not full, 30) is not None, "setup: the full node leads")
     leader = network.find_leader(0)
-    require(leader is not full, "setup: the full node leads")
     leader.kill_process()
     survivors = [node for node in nodes if node is not leader]
 

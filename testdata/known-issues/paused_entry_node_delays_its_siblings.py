@@ -3,7 +3,7 @@
 Each node of the reading organization is paused in turn, five times, for 0.6 s. The peer appends 20 times a second.
 """
 
-from lacetest import *
+from verify_helper import *
 
 
 def measure_delay(writer, paused, reader):
@@ -11,11 +11,9 @@ def measure_delay(writer, paused, reader):
     paused.pause_process()
     resumer = threading.Timer(0.6, paused.resume_process)
     resumer.start()
-    code, receipt = writer.call_api("Append")
-    require(code == "ok", f"the append fails: {receipt}")
+    receipt = call_checked(writer, "Append")
     start = get_time()
-    code, body = reader.call_api("GetBlock", {"id": receipt["id"], "wait": "5s"})
-    require(code == "ok", f"the read fails: {body}")
+    call_checked(reader, "GetBlock", {"id": receipt["id"], "wait": "30s"})
     delay = get_time() - start
     resumer.join()
     return delay

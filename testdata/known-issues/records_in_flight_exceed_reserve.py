@@ -5,7 +5,8 @@ import os
 import subprocess
 import time
 
-from lacetest import Network, encode_base64, finish_check, require, start_thread, wait_until
+from lacetest import Network, encode_base64, finish_check, start_thread, wait_until
+from verify_helper import call_checked
 
 VOLUME_MIB, RESERVE_BYTES, WRITER_COUNT = 256, 16 << 20, 4
 
@@ -14,8 +15,7 @@ with Network(2, is_proxied=True, is_started=False) as network:
     for node in nodes:
         network.mount_data(node, "-t", "tmpfs", "-o", f"size={VOLUME_MIB}m,mode=700", "tmpfs")
     network.start_nodes(network.nodes)
-    code, receipt = nodes[0].call_api("Append", {"payload": encode_base64(b"a small record")})
-    require(code == "ok", f"the first append returns {code}")
+    receipt = call_checked(nodes[0], "Append", {"payload": encode_base64(b"a small record")})
     record = {"payload": encode_base64(os.urandom(4_000_000)), "terms": encode_base64(os.urandom(1_000_000))}
     request = json.dumps(record).encode()
     # The reserve grows with the data.

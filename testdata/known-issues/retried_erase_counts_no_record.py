@@ -5,7 +5,7 @@ A relay closes the connection in place of the first response that follows the er
 
 import re
 
-from lacetest import *
+from verify_helper import *
 
 has_closed = threading.Event()
 if "--control" in sys.argv:
@@ -25,7 +25,7 @@ def copy_bytes(source, destination, carries_responses):
 
 
 def is_erased():
-    return node.call_api("GetContent", {"id": receipt["id"]})[1].get("state") == "CONTENT_STATE_ERASED"
+    return call_checked(node, "GetContent", {"id": receipt["id"]})["state"] == "CONTENT_STATE_ERASED"
 
 
 def run_relay():
@@ -37,8 +37,7 @@ def run_relay():
 
 with Network(1) as network:
     node, listener = network.find_leader(0), socket.create_server(("127.0.0.1", 0))
-    code, receipt = node.call_api("Append", {"payload": "AAAA"})
-    require(code == "ok", f"the append fails: {receipt}")
+    receipt = call_checked(node, "Append", {"payload": "AAAA"})
     start_thread(run_relay)
     profile_path = network.directory / "org-0" / "profile.toml"
     endpoints = f"endpoints = ['https://127.0.0.1:{listener.getsockname()[1]}']"

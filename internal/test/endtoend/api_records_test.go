@@ -89,9 +89,9 @@ func (o *organization) listIDs(t *testing.T, filter *lacev1.Filter) (ids []strin
 
 func (o *organization) waitForBlock(t *testing.T, id string) {
 	t.Helper()
-	for index := range o.api.NodeCount() {
+	for _, node := range o.nodeAPIs {
 		request := &lacev1.GetBlockRequest{Id: id, Wait: durationpb.New(testTimeout)}
-		_, err := o.api.Node(index).GetBlock(newContext(t), request)
+		_, err := node.GetBlock(newContext(t), request)
 		requireNoError(t, err)
 	}
 }
@@ -193,7 +193,12 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	if erased, isErased := errors.AsType[*lacev1.ErasedKeyError](err); !isErased || erased.ID != selected[1] {
 		t.Errorf("a conflicting append failed with %v, expected an ErasedKeyError with %s", err, selected[1])
 	}
-	_, err = own.api.Node(0).Append(newContext(t), conflicting)
+	waitUntil(t, func() error {
+		if _, err = own.api.Node(0).Append(newContext(t), conflicting); connect.CodeOf(err) == connect.CodeUnavailable {
+			return err
+		}
+		return nil
+	})
 	if failure, ok := errors.AsType[*connect.Error](err); !ok || len(failure.Details()) != 1 ||
 		!strings.Contains(fmt.Sprint(connectproto.UnmarshalErrorDetail(failure.Details()[0])), `erased_id:"`+selected[1]) {
 		t.Errorf("the unary Append failed with %v, expected a detail with erased_id %s", err, selected[1])

@@ -52,7 +52,7 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 	o.waitForBlock(t, id)
 	leaderIndex := o.findLeader()
 	node := o.Nodes[leaderIndex]
-	_, err := o.api.Node(leaderIndex).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id}) // for its access log
+	_, err := o.nodeAPIs[leaderIndex].GetContent(newContext(t), &lacev1.GetContentRequest{Id: id}) // for its access log
 	requireNoError(t, err)
 	waitUntil(t, func() error { // An index has no checkpoint until it covers a block.
 		request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{References: id}}

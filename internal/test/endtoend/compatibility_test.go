@@ -63,6 +63,7 @@ func installFixtureMember(
 ) *organization {
 	profile, err := member.WriteProfile(directory)
 	requireNoError(t, err)
+	setFailoverTimeout(t, profile)
 	manifest := devnet.OrganizationManifest{Name: member.Name, ID: member.ID.String(), Profile: profile}
 	for nodeIndex := range network.NodeCount {
 		files, err := member.WriteNode(directory, nodeIndex, func(settings *config.Config) {

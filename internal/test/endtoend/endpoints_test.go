@@ -38,7 +38,7 @@ func TestCommandsForAllNodesFailIfTheProfileMissesOne(t *testing.T) {
 	}
 	// The other nodes are searched for every group of IDs.
 	id := o.appendRecord()
-	_, err = o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
+	_, err = o.nodeAPIs[0].GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
 	requireNoError(t, err)
 	listPath := writeTemporaryFile(t, "ids", formatUnknownIDs(id, lacev1.MaxAccessLogIDs)+id.String())
 	output, _, err := tryLace(t, "access-log", "--from-file", listPath, "--profile", path)
@@ -109,7 +109,7 @@ func TestSearchOfManyIDsTakesOneSearchPerGroup(t *testing.T) {
 	startAll(o)
 	first, last := o.appendRecord(), o.appendRecord()
 	for _, id := range []block.ID{last, first} {
-		_, err := o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
+		_, err := o.nodeAPIs[0].GetContent(newContext(t), &lacev1.GetContentRequest{Id: id.String()})
 		requireNoError(t, err)
 	}
 	list := first.String() + "\n" + formatUnknownIDs(first, lacev1.MaxAccessLogIDs-2) + last.String()

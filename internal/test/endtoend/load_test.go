@@ -122,7 +122,7 @@ func (l *load) checkBlocks(observers ...*organization) {
 	}
 	for _, observer := range observers {
 		for nodeIndex := range observer.processes {
-			node := observer.api.Node(nodeIndex)
+			node := observer.nodeAPIs[nodeIndex]
 			waitUntil(l.t, func() error {
 				_, err := node.GetBlock(ctx, &lacev1.GetBlockRequest{Id: last.String(), Wait: durationpb.New(time.Second)})
 				if err == nil {

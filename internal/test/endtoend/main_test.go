@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -21,6 +22,9 @@ import (
 const commandVariable = "LACE_TEST_COMMAND"
 
 const testTimeout = time.Minute
+
+// failoverTimeout replaces the default, which a stall of a loaded test machine exceeds.
+const failoverTimeout = 3 * time.Second
 
 var executable string
 
@@ -101,6 +105,9 @@ type organization struct {
 	t         *testing.T
 	processes [3]*devnet.Process
 	api       *client.Client
+	// nodeAPIs has one client per node. Unlike api.Node, it repeats a call after "unavailable", which a ready
+	// node answers if its sibling stalls.
+	nodeAPIs [3]*client.Client
 }
 
 func newOrganization(t *testing.T, manifest devnet.OrganizationManifest) *organization {
@@ -126,10 +133,25 @@ func newOrganization(t *testing.T, manifest devnet.OrganizationManifest) *organi
 func (o *organization) openClient() {
 	profile, err := client.LoadProfile(o.Profile)
 	requireNoError(o.t, err)
-	// A loaded test machine may stall a node for longer than the default timeout.
-	o.api, err = client.New(profile, client.Options{FailoverTimeout: 3 * time.Second, RetryTimeout: testTimeout})
-	requireNoError(o.t, err)
-	o.t.Cleanup(o.api.Close)
+	open := func(endpoints ...string) *client.Client {
+		selected := profile
+		selected.Endpoints = endpoints
+		api, err := client.New(selected, client.Options{FailoverTimeout: failoverTimeout, RetryTimeout: testTimeout})
+		requireNoError(o.t, err)
+		o.t.Cleanup(api.Close)
+		return api
+	}
+	o.api = open(profile.Endpoints...)
+	for nodeIndex, endpoint := range profile.Endpoints {
+		o.nodeAPIs[nodeIndex] = open(endpoint)
+	}
+}
+
+// setFailoverTimeout makes the commands use failoverTimeout too. The first release refuses that key of a profile.
+func setFailoverTimeout(t *testing.T, profilePath string) {
+	text, err := os.ReadFile(profilePath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(profilePath, fmt.Appendf(text, "failover_timeout = %q\n", failoverTimeout), 0o600))
 }
 
 func (o *organization) startNodes(nodeIndexes ...int) {
@@ -170,6 +192,7 @@ func createOrganizations(t *testing.T, count int) (organizations []*organization
 	manifest, err := devnet.Create(t.TempDir(), devnet.Options{Organizations: devnet.ListOrganizations(count)})
 	requireNoError(t, err)
 	for _, described := range manifest.Organizations {
+		setFailoverTimeout(t, described.Profile)
 		organizations = append(organizations, newOrganization(t, described))
 	}
 	return organizations

@@ -163,7 +163,7 @@ func revokeMember(s *site, l *load, sponsor *site, governors []*site, others ...
 
 // checkUnlinked requires that a node knows a member's revocation and has no link to it.
 func (o *organization) checkUnlinked(nodeIndex int, member, lastGoodID string) error {
-	ctx, node := newContext(o.t), o.api.Node(nodeIndex)
+	ctx, node := newContext(o.t), o.nodeAPIs[nodeIndex]
 	members, err := node.GetRoster(ctx, &lacev1.GetRosterRequest{})
 	requireNoError(o.t, err)
 	for _, described := range members.GetMembers() {

@@ -88,6 +88,7 @@ func (s *site) installAndStart() {
 	}
 	g.run(firstStartTitle, 1, s.offline)
 	g.deliver(s.offline, s.workstation)
+	setFailoverTimeout(g.t, s.manifest.Profile)
 	s.organization = newOrganization(g.t, s.manifest)
 	s.startNodes(0, 1, 2)
 }

@@ -304,6 +304,9 @@ class Network:
             devnet.wait()
         self.genesis = json.loads((self.directory / "genesis.json").read_text())
         for index, organization in enumerate(descriptions):
+            # A call about one node, such as a reload, fails after this timeout. A busy machine exceeds the default.
+            with open(organization["profile"], "a") as profile:
+                profile.write('failover_timeout = "5s"\n')
             self.organizations.append(
                 [Node(self, index, position, organization, node) for position, node in enumerate(organization["nodes"])]
             )
