@@ -1,4 +1,4 @@
-# 530: an override at an intact node let a disk from before a restore win
+# 510: an override at an intact node let a disk from before a restore win
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** All three nodes crashed. One started with a disk from before the last restore, which had the higher history.

@@ -1,4 +1,4 @@
-# 531: a disk from before a restore won with an empty node's vote
+# 511: a disk from before a restore won with an empty node's vote
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** One node started with a disk from before the last restore, which had the higher history, and another with
