@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"slices"
 	"context"
 	"errors"
 	"strconv"
@@ -104,31 +105,23 @@ func (s *blockService) GetWitnesses(
 	if err != nil {
 		return nil, err
 	}
-	current := s.getStanding()
 	var eligible, others []block.MemberID
-	for _, member := range current.roster.Members() {
-		if !s.Replica.IsBarred(member.ID) && !s.view.HasForks(member.ID) {
-			eligible = append(eligible, member.ID)
-			if member.ID != target.ID.Creator {
-				others = append(others, member.ID)
+	var tracker *witness.Tracker
+	_, err = s.waitUntil(ctx, deadline, selectAllCreators, func() (_ bool, err error) {
+		// A member that is barred during the wait stops counting, also as a path, so the search starts again.
+		if latest := s.listEligibleWitnesses(); tracker == nil || !slices.Equal(latest, eligible) {
+			eligible = latest
+			others = slices.DeleteFunc(slices.Clone(latest), func(id block.MemberID) bool { return id == target.ID.Creator })
+			if int(request.GetMinCount()) > len(others) {
+				return false, connect.Errorf(connect.CodeFailedPrecondition,
+					"min_count is %d, but only %d members can witness the block", request.GetMinCount(), len(others))
+			}
+			if tracker, err = witness.NewTracker(s.view, target.ID, eligible); err != nil {
+				return false, err
 			}
 		}
-	}
-	if int(request.GetMinCount()) > len(others) {
-		return nil, connect.Errorf(
-			connect.CodeFailedPrecondition,
-			"min_count is %d, but only %d members can witness the block",
-			request.GetMinCount(),
-			len(others),
-		)
-	}
-	tracker, err := witness.NewTracker(s.view, target.ID, eligible)
-	if err != nil {
-		return nil, err
-	}
-	_, err = s.waitUntil(ctx, deadline, selectAllCreators, func() (bool, error) {
 		// A tracker has large buffers while it reads the log.
-		err := admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
+		err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})
 	response := &lacev1.GetWitnessesResponse{
@@ -139,7 +132,8 @@ func (s *blockService) GetWitnesses(
 		return nil, err
 	}
 	var shown []block.ID
-	// A member can have forked during the wait, and then a sequence does not identify its block.
+	current := s.getStanding()
+	// A member can have forked during the search, and then a sequence does not identify its block.
 	for _, member := range others {
 		if sequence, found := tracker.GetFirstSequence(member); found && !s.view.HasForks(member) {
 			hash, err := s.view.HashAt(member, sequence)
@@ -155,4 +149,14 @@ func (s *blockService) GetWitnesses(
 		}
 	}
 	return response, s.awaitSecondHolder(ctx, shown...)
+}
+
+// listEligibleWitnesses returns the members that are neither barred nor forked.
+func (s *backend) listEligibleWitnesses() (eligible []block.MemberID) {
+	for _, member := range s.Replica.Roster().Members() {
+		if !s.Replica.IsBarred(member.ID) && !s.view.HasForks(member.ID) {
+			eligible = append(eligible, member.ID)
+		}
+	}
+	return eligible
 }

@@ -51,6 +51,9 @@ type fixture struct {
 }
 
 type fakeReplica struct {
+	// queriedMembers has the arguments of IsBarred.
+	queriedMembers sync.Map
+
 	Replica
 	roster           atomic.Pointer[roster.Roster]
 	isRecovering     atomic.Bool
@@ -136,6 +139,7 @@ func (r *fakeReplica) AwaitDocumentHolder(context.Context) error {
 
 func (r *fakeReplica) IsBarred(member block.MemberID) bool {
 	proof := r.proof.Load()
+	r.queriedMembers.Store(member, true)
 	return proof != nil && proof.Offender() == member
 }
 

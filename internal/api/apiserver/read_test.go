@@ -97,6 +97,38 @@ func TestFrontierStreamSendsOnlyChangedCreators(t *testing.T) {
 	expectHeads(f.chains[2].Head())
 }
 
+func TestWaitForWitnessesCountsNoMemberThatIsBarredMeanwhile(t *testing.T) {
+	f := newFixture(t)
+	f.expose(f.chains[3].Extend(1))
+	target := f.chains[3].Head()
+	f.expose(f.chains[1].Extend(1, target))
+	responses := make(chan *lacev1.GetWitnessesResponse, 1)
+	go func() {
+		request := &lacev1.GetWitnessesRequest{Id: target.String(), MinCount: 2, Wait: durationpb.New(lacev1.MaxWait)}
+		response, err := f.api.GetWitnesses(t.Context(), request)
+		if err != nil {
+			t.Error(err)
+		}
+		responses <- response
+	}()
+	f.waitUntil("the call has found member-1 eligible", func() bool {
+		_, isQueried := f.replica.queriedMembers.Load(f.network.Members[1].ID)
+		return isQueried
+	})
+	fork := f.chains[1].Fork(0)
+	fork.Extend(1)
+	f.replica.proof.Store(&block.EquivocationProof{First: f.chains[1].Attest(1, 1), Second: fork.Attest(1, 1)})
+	f.expose(f.chains[2].Extend(1, target))
+	f.exposeReference(0, target)
+
+	response := <-responses
+	isBarred := func(listed *lacev1.Witness) bool { return listed.GetMemberName() == "member-1" }
+	witnesses := response.GetWitnesses()
+	if len(witnesses) != 2 || response.GetEligibleCount() != 2 || slices.ContainsFunc(witnesses, isBarred) {
+		t.Errorf("response is {%v}, expected the two members in good standing", response)
+	}
+}
+
 func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	f := newFixture(t)
 	f.expose(f.chains[3].Extend(1))
