@@ -212,7 +212,7 @@ func (u *unaryCall) Receive(response any) error {
 		if err := retry.advance(u.ctx, err); err != nil {
 			return attempts.qualifyError(addErasedKeyCause(err))
 		}
-		if lacev1.IsDecisionOrErasure(u.spec.Procedure) {
+		if lacev1.ReportsSubmission(u.spec.Procedure) {
 			attempts.recordFailure(err)
 		}
 	}

@@ -39,6 +39,17 @@ func (n refusingNode) RecordVerdict(
 	return nil, n.createError()
 }
 
+func (n refusingNode) SubmitUpdate(context.Context, *lacev1.SubmitUpdateRequest) (*lacev1.SubmitUpdateResponse, error) {
+	return nil, n.createError()
+}
+
+func (n refusingNode) RotateSigningKey(
+	context.Context,
+	*lacev1.RotateSigningKeyRequest,
+) (*lacev1.RotateSigningKeyResponse, error) {
+	return nil, n.createError()
+}
+
 func (n refusingNode) StreamAppend(_ context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
 	for {
 		request, err := stream.Receive()
@@ -87,8 +98,14 @@ func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
 			options := Options{FailoverTimeout: time.Minute}
 			_, appendErr := cluster.newClient(t, options).Append(t.Context(), &lacev1.AppendRequest{})
 			_, commitErr := cluster.newClient(t, options).Commit(t.Context(), "id", nil)
-			if connect.CodeOf(appendErr) != test.expected || connect.CodeOf(commitErr) != test.expected {
-				t.Errorf("the errors are %v and %v, expected %v", appendErr, commitErr, test.expected)
+			_, updateErr := cluster.newClient(t, options).SubmitUpdate(t.Context(), &lacev1.SubmitUpdateRequest{})
+			_, rotationErr := cluster.newClient(t, options).RotateSigningKey(t.Context(), &lacev1.RotateSigningKeyRequest{})
+			for call, err := range map[string]error{
+				"Append": appendErr, "Commit": commitErr, "SubmitUpdate": updateErr, "RotateSigningKey": rotationErr,
+			} {
+				if connect.CodeOf(err) != test.expected {
+					t.Errorf("%s returns %v, expected %v", call, err, test.expected)
+				}
 			}
 		})
 	}

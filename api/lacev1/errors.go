@@ -33,11 +33,12 @@ const NotSubmittedSuffix = "; the write was not submitted"
 // records in time. The same call at that node continues the check.
 const CheckContinuesHint = "the same call continues it at this node"
 
-// IsDecisionOrErasure reports whether procedure writes to the own chain and is no plain append.
-func IsDecisionOrErasure(procedure string) bool {
+// ReportsSubmission reports whether procedure is a lasting write that is no plain append. Its "unavailable" leaves the
+// outcome unknown, unless it ends in NotSubmittedSuffix.
+func ReportsSubmission(procedure string) bool {
 	switch procedure {
 	case LaceServiceRecordProposalProcedure, LaceServiceImportDecisionProcedure, LaceServiceRecordVerdictProcedure,
-		LaceServiceEraseProcedure:
+		LaceServiceEraseProcedure, LaceServiceSubmitUpdateProcedure, LaceServiceRotateSigningKeyProcedure:
 		return true
 	}
 	return false

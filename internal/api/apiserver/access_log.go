@@ -21,7 +21,7 @@ type callRecord struct {
 	principal string
 	// storedID is the block that the call has created, or zero.
 	storedID block.ID
-	// isSubmitted is set once a proposal, an import, a verdict or an erasure may have reached the log.
+	// isSubmitted is set once the write of a call that lacev1.ReportsSubmission selects may have been stored.
 	isSubmitted bool
 }
 

@@ -21,6 +21,9 @@ func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
+	if err := s.awaitSiblingUpdates(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.awaitMissingUpdate(ctx, s.Replica.Roster().CheckSubmission(request.GetUpdate())); err != nil {
 		return nil, err
 	}
@@ -30,6 +33,7 @@ func (s *adminService) SubmitUpdate(
 	if err := s.logEssentialAccess(ctx, "submit_update", ""); err != nil {
 		return nil, err
 	}
+	markSubmitted(ctx)
 	if err := awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) }); err != nil {
 		return nil, err
 	}
@@ -38,6 +42,18 @@ func (s *adminService) SubmitUpdate(
 			"update is in effect at node %d, but on no second disk yet: %s", s.Self.NodeIndex, s.translateError(err).Message())
 	}
 	return &lacev1.SubmitUpdateResponse{}, nil
+}
+
+// awaitSiblingUpdates takes a sibling's roster updates, which a submission must not void. It excuses a node that may need
+// the submission to get them: one that has not recovered since its start, or whose configured amendments are outvoted.
+func (s *adminService) awaitSiblingUpdates(ctx context.Context) error {
+	err := runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
+		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
+	})
+	if !s.Replica.IsRecovered() || s.Replica.Roster().CheckPin(s.Self.Member) != nil {
+		return ctx.Err()
+	}
+	return err
 }
 
 // awaitMissingUpdate takes a sibling's roster updates if refusal, the node's own result for a request, is that it lacks one.
@@ -197,6 +213,7 @@ func (s *adminService) RotateSigningKey(
 	if err := s.logEssentialAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
 		return nil, err
 	}
+	markSubmitted(ctx)
 	return &lacev1.RotateSigningKeyResponse{}, awaitError(
 		ctx,
 		func(done func(error)) { s.Sequencer.RotateKey(credential, done) },

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -73,4 +74,36 @@ func TestLaggingNodeAcceptsAnAdmissionWhosePredecessorASiblingHas(t *testing.T) 
 	}
 	f.replica.beforeFrontier.Store(new(func(func(block.MemberID) bool) { f.replica.roster.Store(earlier) }))
 	f.check(getError(f.api.SubmitUpdate(t.Context(), &lacev1.SubmitUpdateRequest{Update: admission})))
+}
+
+func TestLaggingNodeAcceptsNoAmendmentThatVoidsASiblings(t *testing.T) {
+	f := newFixture(t)
+	genesis := f.network.Roster
+	admitted := testnetwork.Must(genesis.Apply(
+		f.network.Amend(genesis, roster.Change{Admit: &roster.Admission{Member: f.network.NewApplicant(100).Description}})))
+	governance := genesis.Governance()
+	governance.Threshold = len(governance.Governors)
+	change := f.network.Amend(genesis, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}})
+	submit := func() error {
+		return getError(f.api.SubmitUpdate(t.Context(), &lacev1.SubmitUpdateRequest{Update: change}))
+	}
+	f.replica.isWithoutSibling.Store(true)
+	err := submit()
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.HasSuffix(err.Error(), lacev1.NotSubmittedSuffix) {
+		t.Errorf("a node that has lost its siblings returns %v, expected unavailable before the submission", err)
+	}
+	f.replica.isRecovering.Store(true)
+	if err := submit(); err != nil {
+		t.Errorf("a node that may need the update to reach its siblings returns %v", err)
+	}
+	f.replica.isRecovering.Store(false)
+	f.replica.isWithoutSibling.Store(false)
+	f.replica.areDocumentsUnconfirmed.Store(true)
+	err = submit()
+	if connect.CodeOf(err) != connect.CodeUnavailable || strings.HasSuffix(err.Error(), lacev1.NotSubmittedSuffix) {
+		t.Errorf("a node that has stored the update returns %v, expected unavailable with an unknown outcome", err)
+	}
+	f.replica.areDocumentsUnconfirmed.Store(false)
+	f.replica.beforeFrontier.Store(new(func(func(block.MemberID) bool) { f.replica.roster.Store(admitted) }))
+	f.expectCode("change that omits a sibling's admission", submit(), connect.CodeInvalidArgument)
 }

@@ -127,7 +127,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 			return err // The handler still owns record.
 		}
 		failure := record.reportStored(s.translateError(err))
-		if lacev1.IsDecisionOrErasure(spec.Procedure) {
+		if lacev1.ReportsSubmission(spec.Procedure) {
 			return record.reportNotSubmitted(failure)
 		}
 		return failure

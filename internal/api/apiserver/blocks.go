@@ -1,9 +1,9 @@
 package apiserver
 
 import (
-	"slices"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
