@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -89,14 +90,18 @@ func omitVoidGrants(supplied *roster.Roster, amendments [][]byte) [][]byte {
 	if len(supplied.Amendments()) == 0 {
 		return amendments
 	}
-	merged := supplied
+	merged, isVoid := supplied, map[block.Hash]bool{}
 	for _, encoding := range amendments {
-		var err error
-		if merged, err = merged.Pin().Merge(encoding); err != nil {
+		switch next, err := merged.Pin().Merge(encoding); {
+		case err == nil:
+			merged = next
+		case errors.Is(err, roster.ErrRetiredGovernors): // It is verified and void, and the roster keeps no more of those.
+			amendment, _ := roster.DecodeUpdate(encoding)
+			isVoid[amendment.Hash()] = true
+		default:
 			return amendments
 		}
 	}
-	isVoid := map[block.Hash]bool{}
 	for _, update := range merged.ListVoidAmendments() {
 		isVoid[update.Hash] = true
 	}
