@@ -1,6 +1,6 @@
 # 506: after an override at the first start, one rollback lost records
 
-- **Found by** the models that develop the project, in simulator seed 5002088.
+- **Found by** the models that develop the project, in simulator seed 5002088. On real processes, the only node with the records asked to be emptied.
 - **How it showed.** After `override siblings`, two nodes began the first history while the third was cut off, and acknowledged
   records. One of the two was rolled back before the third had been ready, and all three restarted. The records were lost, although
   one disk had them.
