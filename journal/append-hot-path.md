@@ -36,7 +36,8 @@ grants it; `systemd-analyze security --offline` went from 1.4 to 1.5. The unit i
 **References** cost a question to both siblings, so four packets and a round trip before the append could start, and a
 tenth of the peak's appends have one. While references occur, a node now asks one sibling per heartbeat for its durable heads.
 An ancestor of such a head needs only the local disk. An answer expires after 450 ms or with its link. A test shows that
-the round trip is gone; the gain was not timed, because neither benchmark here sends references.
+the round trip is gone; the gain was not timed, because neither benchmark here sends references. The fix of
+[bug 575](bugs/575-lagging-node-references-barred-member.md) has removed this shortcut.
 
 ## Together
 

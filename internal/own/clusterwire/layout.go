@@ -44,7 +44,6 @@ var prototypes = []Message{
 	&PointerQuery{}, &PointerAnswer{},
 	&RepairQuery{}, &RepairAnswer{},
 	&KeyQuery{}, &KeyAnswer{},
-	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
 	&SpaceReport{}, &AppliedState{}, &SilenceNotice{}, &FrameReceipt{},
 	&ErasureQuery{}, &ErasureAnswer{},
@@ -265,6 +264,7 @@ func (m *PointerAnswer) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Serial)
 	c.CodeBool(&m.IsDeferrable)
 	binenc.CodeList(c, &m.AreDurable, maxPointerCount, c.CodeBool)
+	binenc.CodeList(c, &m.AreBarred, maxPointerCount, c.CodeBool)
 }
 
 func (m *RepairQuery) code(c *binenc.Codec) {
@@ -310,10 +310,4 @@ func (m *KeyQuery) code(c *binenc.Codec) { c.CodeArray(m.Key[:]) }
 func (m *KeyAnswer) code(c *binenc.Codec) {
 	c.CodeArray(m.Key[:])
 	c.CodeBool(&m.IsHeld)
-}
-
-func (*HeadsQuery) code(*binenc.Codec) {}
-
-func (m *HeadsAnswer) code(c *binenc.Codec) {
-	binenc.CodeNested(c, &m.Frontier, (*block.Frontier).AppendEncoding, block.DecodeFrontier)
 }

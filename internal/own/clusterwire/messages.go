@@ -247,6 +247,8 @@ type PointerAnswer struct {
 	Serial       uint64
 	IsDeferrable bool
 	AreDurable   []bool
+	// AreBarred tells whether the sender has barred each ID's creator.
+	AreBarred []bool
 }
 
 // RepairQuery asks for a region of the log that is corrupt at the sender.
@@ -300,12 +302,6 @@ type KeyAnswer struct {
 	Key    block.PublicKey
 	IsHeld bool
 }
-
-// HeadsQuery asks for the receiver's durable frontier.
-type HeadsQuery struct{}
-
-// HeadsAnswer answers HeadsQuery.
-type HeadsAnswer struct{ Frontier block.Frontier }
 
 // DelayReport tells the leader how fast a follower that could lead is.
 type DelayReport struct {

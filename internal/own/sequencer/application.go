@@ -127,10 +127,6 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 		return a.pointers.handleQuery(nodeIndex, message)
 	case *clusterwire.PointerAnswer:
 		return a.pointers.handleAnswer(nodeIndex, message)
-	case *clusterwire.HeadsQuery:
-		a.pointers.handleHeadsQuery(nodeIndex)
-	case *clusterwire.HeadsAnswer:
-		a.pointers.handleHeadsAnswer(nodeIndex, message)
 	case *clusterwire.RepairQuery:
 		return a.repairer.handleQuery(nodeIndex, message)
 	case *clusterwire.RepairAnswer:

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,13 +71,15 @@ func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
 	f.options.Store, isOpen = testnetwork.Must(blockstore.Open(options)), true
 
 	p := f.createComponents().pointers
-	p.handleHeadsAnswer(1, &clusterwire.HeadsAnswer{Frontier: block.Frontier{chain.Head()}})
 	var results []error
 	f.requireNoError(p.checkReferences(ids, func(errs []error) error {
 		results = errs
 		return nil
 	}))
-	f.clock.RunFor(maxPointerWait)
+	f.clock.RunFor(maxPointerWait / 2)
+	f.requireNoError(p.handleAnswer(1, &clusterwire.PointerAnswer{
+		Serial: f.sent[0].(*clusterwire.PointerQuery).Serial, AreDurable: slices.Repeat([]bool{true}, len(ids)),
+	}))
 	if len(results) != len(ids) || errors.Join(results...) != nil || len(loopStacks) > 0 {
 		t.Errorf("the results are %v, expected %d without an error; on the loop ran: %v", results, len(ids), loopStacks)
 	}

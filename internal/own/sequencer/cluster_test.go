@@ -29,6 +29,9 @@ const ownDirectory = "own"
 // cluster is one organization in simulated time. It fails the test as soon as
 // any node signs two hashes for one sequence.
 type cluster struct {
+	// laggingNode does not know of barredMember.
+	laggingNode *node
+
 	*testing.T
 	clock      *scheduler.Scheduler
 	links      *simnet.Network
@@ -232,7 +235,8 @@ func (n *node) fetchPublished() {
 
 func (n *node) Roster() *roster.Roster { return n.cluster.consortium.Roster }
 func (n *node) IsBarred(member block.MemberID) bool {
-	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
+	return member == n.cluster.barredMember && n != n.cluster.laggingNode ||
+		n.cluster.areOthersBarred && member != n.peer.Member
 }
 
 func (n *node) IsOwnChainRecovered() bool                        { return !n.isGraphRecovering }

@@ -79,6 +79,8 @@ type holderSet struct {
 	isAtThirdOfPeers bool
 	// isDeniedByPeers means that too many peers lack the block for that.
 	isDeniedByPeers bool
+	// isBarredAtSibling means that a sibling has barred the block's creator.
+	isBarredAtSibling bool
 }
 
 // recordPeer records whether peer holds a block of creator. Only unbarredPeers count.

@@ -19,13 +19,6 @@ const (
 	maxPointerDelay = 100 * time.Millisecond
 	// maxPointerWait ends a query for a block that has no second holder, or is still spreading.
 	maxPointerWait = time.Second
-
-	// A node asks for a sibling's heads at each of the headsQueryTicks ticks after a reference.
-	headsQueryTicks = 20
-	// maxHeadsAge is how long an answer is relied on.
-	maxHeadsAge = 3 * cluster.TickInterval
-	// maxReportedHeads bounds an answer. A reference to an omitted creator takes a pointerQuery.
-	maxReportedHeads = 4096
 )
 
 // pointerChecker finds out whether other members' blocks have a second holder: a sibling or, for a
@@ -42,19 +35,8 @@ type pointerChecker struct {
 	lastSerial uint64
 	// archiveJobCount counts the running jobs of lookUpArchivedBlocks.
 	archiveJobCount int
-	// heads is indexed by node.
-	heads             [network.NodeCount]siblingHeads
-	headsQueryEndTick uint64
 	// linkEpochs count the openings and closings of each sibling's link. A serial is valid on one link only.
 	linkEpochs [network.NodeCount]uint64
-}
-
-// siblingHeads is a sibling's durable frontier, as reported on the current link.
-// It confirms a reference to all but the newest blocks without a round trip.
-// The leader's question shares the packet of its heartbeat. See journal/append-hot-path.md.
-type siblingHeads struct {
-	frontier   block.Frontier
-	receivedAt time.Time
 }
 
 type pointerQuery struct {
@@ -68,11 +50,9 @@ type pointerQuery struct {
 	done                   func(errs []error) error
 }
 
-// checkReferences calls done with nil for each ID that has a second holder.
+// checkReferences calls done with nil for each ID that has a second holder, and whose creator neither this node nor one
+// sibling has barred. Two nodes hold every revocation or proof that a client has seen.
 func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error) error) error {
-	if len(ids) > 0 {
-		p.headsQueryEndTick = p.executor.TickCount() + headsQueryTicks
-	}
 	return p.start(clusterwire.PointerQuery{IDs: ids}, minPointerDelay, done)
 }
 
@@ -90,21 +70,10 @@ func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Dura
 		delay:        delay,
 		done:         done,
 	}
-	// The lookup comes first, because it leaves the hashes of archived blocks in memory.
 	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
-		return p.executor.ForEach(len(query.IDs), func(i int) error {
-			for _, nodeIndex := range p.node.SiblingIndexes() {
-				if p.isReportedDurable(nodeIndex, query.IDs[i]) {
-					query.holders[i].nodes = 1 << nodeIndex
-					break
-				}
-			}
-			return nil
-		}, func() error {
-			query.startedAt = p.executor.Now()
-			p.queries[query.Serial] = query
-			return p.askSiblings(query, areDurable)
-		})
+		query.startedAt = p.executor.Now()
+		p.queries[query.Serial] = query
+		return p.askSiblings(query, areDurable)
 	})
 }
 
@@ -143,6 +112,9 @@ func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQu
 	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
 		if linkEpoch == p.linkEpochs[nodeIndex] {
 			answer := &clusterwire.PointerAnswer{Serial: query.Serial, IsDeferrable: query.IsDeferrable, AreDurable: areDurable}
+			for _, id := range query.IDs {
+				answer.AreBarred = append(answer.AreBarred, p.graph.IsBarred(id.Creator))
+			}
 			p.node.Send(nodeIndex, answer)
 		}
 		return nil
@@ -151,10 +123,13 @@ func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQu
 
 func (p *pointerChecker) handleAnswer(nodeIndex int, answer *clusterwire.PointerAnswer) error {
 	query := p.queries[answer.Serial]
-	if query == nil || len(answer.AreDurable) != len(query.IDs) {
+	if query == nil || len(answer.AreDurable) != len(query.IDs) || len(answer.AreBarred) > len(query.IDs) {
 		return nil
 	}
 	query.recordAnswer(nodeIndex, answer.AreDurable)
+	for i, isBarred := range answer.AreBarred {
+		query.holders[i].isBarredAtSibling = query.holders[i].isBarredAtSibling || isBarred
+	}
 	return p.finishIfDecided(query)
 }
 
@@ -167,6 +142,8 @@ func (q *pointerQuery) recordAnswer(nodeIndex int, areDurable []bool) {
 		}
 	}
 }
+
+func (q *pointerQuery) hasSiblingAnswer() bool { return bits.OnesCount8(q.everAnswered) > 1 }
 
 // isFullyAnswered reports whether each linked sibling, and at least one, has answered the current question.
 func (p *pointerChecker) isFullyAnswered(query *pointerQuery) bool {
@@ -189,13 +166,14 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 		isDenied := holders.isDeniedByPeers && p.graph.GetReferenceLimit(query.IDs[i].Creator).IsFlooding
 		return isDenied || p.isBarredReference(query, i)
 	}
-	return holders.hasSecondHolder() && !p.isSpreading(query, i) || p.isBarredReference(query, i)
+	return holders.hasSecondHolder() && query.hasSiblingAnswer() && !p.isSpreading(query, i) ||
+		p.isBarredReference(query, i)
 }
 
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
 
 func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
-	return !query.IsDeferrable && p.graph.IsBarred(query.IDs[i].Creator)
+	return !query.IsDeferrable && (query.holders[i].isBarredAtSibling || p.graph.IsBarred(query.IDs[i].Creator))
 }
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
@@ -242,6 +220,8 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 			errs[i] = p.explainAbsence(id)
 		case !holders.hasSecondHolder():
 			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node, and at too few peers", ErrUnavailable, id)
+		case !query.hasSiblingAnswer():
+			errs[i] = fmt.Errorf("%w: no sibling has answered about referenced block %s", ErrUnavailable, id)
 		}
 	}
 	return query.done(errs)
@@ -258,45 +238,4 @@ func (p *pointerChecker) explainAbsence(id block.ID) error {
 	return fmt.Errorf("%w: %s", ErrUnknownReference, id)
 }
 
-// tick asks the peers about open references, and the siblings in turn for their heads while appends have references.
-func (p *pointerChecker) tick() {
-	p.askPeers()
-	tickCount := p.executor.TickCount()
-	if tickCount >= p.headsQueryEndTick {
-		return
-	}
-	siblingIndexes := p.node.SiblingIndexes()
-	nodeIndex := siblingIndexes[tickCount%2]
-	if !p.node.IsLinked(nodeIndex) {
-		nodeIndex = siblingIndexes[(tickCount+1)%2]
-	}
-	p.node.Send(nodeIndex, &clusterwire.HeadsQuery{})
-}
-
-func (p *pointerChecker) handleHeadsQuery(nodeIndex int) {
-	frontier := p.store.Durable().Frontier()
-	p.node.Send(nodeIndex, &clusterwire.HeadsAnswer{Frontier: frontier[:min(len(frontier), maxReportedHeads)]})
-}
-
-func (p *pointerChecker) handleHeadsAnswer(nodeIndex int, answer *clusterwire.HeadsAnswer) {
-	p.heads[nodeIndex] = siblingHeads{answer.Frontier, p.executor.Now()}
-}
-
-func (p *pointerChecker) resetSibling(nodeIndex int) {
-	p.heads[nodeIndex] = siblingHeads{}
-	p.linkEpochs[nodeIndex]++
-}
-
-// isReportedDurable reports whether id is a chain ancestor of a head that a sibling has recently reported.
-func (p *pointerChecker) isReportedDurable(nodeIndex int, id block.ID) bool {
-	if p.executor.Now().Sub(p.heads[nodeIndex].receivedAt) > maxHeadsAge {
-		return false
-	}
-	frontier := p.heads[nodeIndex].frontier
-	index, _ := slices.BinarySearchFunc(frontier, block.ID{Creator: id.Creator, Sequence: id.Sequence}, block.ID.Compare)
-	if index == len(frontier) || frontier[index].Creator != id.Creator {
-		return false
-	}
-	isAncestor, err := p.store.Committed().WithArchiveBudget().IsChainAncestor(id, frontier[index])
-	return isAncestor && err == nil
-}
+func (p *pointerChecker) resetSibling(nodeIndex int) { p.linkEpochs[nodeIndex]++ }

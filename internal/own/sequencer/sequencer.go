@@ -338,7 +338,7 @@ func (s *Sequencer) handleTick() error {
 	s.agreement.tick()
 	s.proposer.tick()
 	s.appender.reservations.tick()
-	s.pointers.tick()
+	s.pointers.askPeers()
 	s.publisher.tick()
 	s.tips.witnessRecords()
 	if err := s.repairer.tick(); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-func TestReportedHeadConfirmsOnlyItsAncestors(t *testing.T) {
+func TestSiblingsHeadConfirmsOnlyItsAncestors(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, first, second := c.getRoles()
 	chain := c.consortium.Members[1].NewChain()
@@ -36,25 +36,25 @@ func TestReportedHeadConfirmsOnlyItsAncestors(t *testing.T) {
 	c.checkError(appendReference(shared.LastID()), sequencer.ErrBarredReference)
 }
 
-func TestReferenceToReportedBlockNeedsNoRoundTrip(t *testing.T) {
+func TestLaggingNodeRefusesAReferenceToAMemberThatItsSiblingsHaveBarred(t *testing.T) {
 	c := startCluster(t, 1)
-	leader, holder, _ := c.getRoles()
+	leader, first, second := c.getRoles()
 	foreign := c.consortium.Members[1].NewChain().Extend(1)
-	leader.storeRange(foreign)
-	holder.storeRange(foreign)
-	appendReference := func() error {
-		request := c.newRequest()
-		request.References = []block.ID{foreign.LastID()}
-		return leader.tryAppend(request).Err
+	for _, member := range []*node{leader, first, second} {
+		member.storeRange(foreign)
 	}
-	c.checkError(appendReference(), nil)
-	c.clock.RunFor(time.Second)
-
-	// Only the report can confirm the block now, and only until it expires.
-	holder.setPaused(true)
-	c.checkError(appendReference(), nil)
-	c.clock.RunFor(time.Second)
-	c.checkError(appendReference(), sequencer.ErrUnavailable)
+	for _, lagging := range []*node{leader, first} {
+		appendReference := func() error {
+			request := c.newRequest()
+			request.References = []block.ID{foreign.LastID()}
+			return lagging.tryAppend(request).Err
+		}
+		c.barredMember = block.MemberID{}
+		c.checkError(appendReference(), nil)
+		c.clock.RunFor(time.Second)
+		c.barredMember, c.laggingNode = foreign.Creator, lagging
+		c.checkError(appendReference(), sequencer.ErrBarredReference)
+	}
 }
 
 func TestReferenceIsUnknownOnlyIfAllThreeNodesLackIt(t *testing.T) {

@@ -1,0 +1,14 @@
+# 575: a lagging node acknowledged references to a revoked member
+
+- **Found by** a model that acted as a tester, on real processes.
+- **How it showed.** A follower was paused for under a second while its organization acknowledged a revocation. It then accepted 8
+  of 8 references to that member, after the leader had refused one.
+- **Cause.** Only the node that took the call checked the creator's standing. With a sibling's recently reported heads, it asked
+  nobody.
+- **Fix.** Each reference needs one sibling's answer, which now states the creator's standing. The reported heads and their two
+  messages are deleted.
+- **Test.** sequencer `TestLaggingNodeRefusesAReferenceToAMemberThatItsSiblingsHaveBarred`. It replaces
+  `TestReferenceToReportedBlockNeedsNoRoundTrip`, which asserted the deleted shortcut.
+- **Failed attempts.** On paper: the read barrier before each batch. It would hold up a stream's other records, and tie appends to
+  the graph's loop.
+- **Cost.** A round trip to a sibling for every batch with references, where only those to the newest blocks had one.
