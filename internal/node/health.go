@@ -81,28 +81,31 @@ func (n *node) checkReadiness() []check {
 	if err != nil {
 		return []check{{"storage", err}}
 	}
-	ownChain := opened.Sequencer.Status()
+	ownChain, states := opened.Sequencer.Status(), opened.api.GetDecisions()
+	decisionsCheck := check{
+		fmt.Sprintf("decisions (lag %s)", states.GetLag().Round(time.Second)), describeWait(states.DescribeWait()),
+	}
 	if ownChain.IsReadOnly {
 		// No node of a barred member will ever sign again, and a load balancer must let it read and erase its content.
-		// It needs its siblings' blocks all the same, since operators replace the next node on this signal.
+		// It needs its siblings' blocks and its decision states all the same, since operators take the next node down on
+		// this signal.
 		var graphErr error
 		if !opened.Replica.IsRecovered() {
 			graphErr = describeWait(cmp.Or(opened.Replica.Status().WaitingFor, "the blocks of its siblings"))
 		}
-		return []check{{"storage", nil}, {"graph", graphErr}, {"own_chain", nil}}
+		return []check{{"storage", nil}, {"graph", graphErr}, {"own_chain", nil}, decisionsCheck}
 	}
 	signingErr := opened.checkSigning()
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)
 	}
-	states := opened.api.GetDecisions()
 	checks := []check{
 		{"storage", nil},
 		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
 		{"current", opened.Replica.CheckCurrent()},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
-		{fmt.Sprintf("decisions (lag %s)", states.GetLag().Round(time.Second)), describeWait(states.DescribeWait())},
+		decisionsCheck,
 	}
 	// Open links outlast the certificate's replacement, so it only explains another failure.
 	if hasFailure(checks) {

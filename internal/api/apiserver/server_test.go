@@ -53,6 +53,7 @@ func TestBinaryUnaryResponseStatesItsLength(t *testing.T) {
 func TestBarredNodeIsReadyOnlyWithItsSiblingsBlocks(t *testing.T) {
 	f := newFixture(t)
 	f.sequencer.isReadOnly.Store(true)
+	f.waitUntil("the decision states are rebuilt", func() bool { return f.server.GetDecisions().DescribeWait() == "" })
 	for _, isRecovering := range []bool{true, false} {
 		f.replica.isRecovering.Store(isRecovering)
 		if status := testnetwork.Must(

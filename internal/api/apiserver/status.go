@@ -46,13 +46,17 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 	if own.WaitingFor != "" {
 		response.WaitingFor = append(response.WaitingFor, own.WaitingFor)
 	}
-	if err := context.Cause(s.GetReadStall()); err != nil {
-		response.WaitingFor = append(response.WaitingFor, "its disk: "+err.Error())
+	stallErr := context.Cause(s.GetReadStall())
+	if stallErr != nil {
+		response.WaitingFor = append(response.WaitingFor, "its disk: "+stallErr.Error())
 	}
-	response.Ready = s.Replica.IsRecovered() && len(response.GetWaitingFor()) == 0 && own.Alarm == ""
+	isRecovered := s.Replica.IsRecovered()
+	response.Ready = isRecovered && len(response.GetWaitingFor()) == 0 && own.Alarm == ""
+	// As in /readyz, a barred member's node is ready once it serves what it still may, and has its siblings' blocks.
+	isReadyWhileBarred := own.IsReadOnly && isRecovered && stallErr == nil
 	response.DecisionLag = durationpb.New(s.decisions.GetLag())
-	if waitingFor := s.decisions.DescribeWait(); waitingFor != "" && response.GetReady() {
-		response.Ready, response.WaitingFor = false, append(response.WaitingFor, waitingFor)
+	if waitingFor := s.decisions.DescribeWait(); waitingFor != "" && (response.GetReady() || isReadyWhileBarred) {
+		response.Ready, isReadyWhileBarred, response.WaitingFor = false, false, append(response.WaitingFor, waitingFor)
 	}
 	for _, member := range current.roster.Members() {
 		response.BlockCount += s.view.Head(member.ID).Sequence
@@ -77,8 +81,7 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount
 	}
 	s.addHostStatus(response, &graph)
-	// As in /readyz, a barred member's node is ready once it serves what it still may, and has its siblings' blocks.
-	response.Ready = response.GetReady() || own.IsReadOnly && s.Replica.IsRecovered()
+	response.Ready = response.GetReady() || isReadyWhileBarred
 	return response, nil
 }
 
