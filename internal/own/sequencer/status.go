@@ -74,6 +74,10 @@ func (s *Sequencer) getRole() Role {
 // describeWait says why the node refuses requests, or returns "".
 func (s *Sequencer) describeWait() string {
 	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+		// A barred member's alarm is permanent, and stops no reads.
+		if waitingFor := s.node.DescribeWait(); waitingFor != "" && !s.confirmer.isAlarmRefusingReads() {
+			return waitingFor
+		}
 		if s.confirmer.isBarred() && s.confirmer.isRestored && !s.confirmer.isConfirmed {
 			alarm += "; reads and erasures wait for " + s.confirmer.describeWait() + "; " + barredRestoreHint
 		}
