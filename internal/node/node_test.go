@@ -87,13 +87,19 @@ func newClient(t *testing.T, profile client.Profile) *client.Client {
 // waitForAnswer polls url until its status code, a space and its body contain expected.
 func waitForAnswer(t *testing.T, url, expected string) {
 	t.Helper()
+	waitForMatchingAnswer(t, url, expected, func(answer string) bool { return strings.Contains(answer, expected) })
+}
+
+// waitForMatchingAnswer is waitForAnswer for an answer that isMatch accepts, and that expected describes.
+func waitForMatchingAnswer(t *testing.T, url, expected string, isMatch func(answer string) bool) {
+	t.Helper()
 	var answer string
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if response, err := http.Get(url); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
 			answer = fmt.Sprintf("%d %s", response.StatusCode, body)
-			if strings.Contains(answer, expected) {
+			if isMatch(answer) {
 				return
 			}
 		}

@@ -1,24 +1,28 @@
 package metrics
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 // InstrumentFS returns a file system that records the duration of each fsync
-// of a file under dataDirectory.
+// of a file under dataDirectory, and counts the failed writes of the API's files. Those close no data directory.
 func (r *Registry) InstrumentFS(fs vfs.FS, dataDirectory string) vfs.FS {
-	return &timedFS{FS: fs, dataDirectory: dataDirectory, durations: r.syncDurations}
+	return &timedFS{FS: fs, dataDirectory: dataDirectory, registry: r}
 }
 
 type timedFS struct {
 	vfs.FS
 	dataDirectory string
-	durations     *prometheus.HistogramVec
+	registry      *Registry
 }
 
 func (t *timedFS) Create(name string) (vfs.File, error) {
@@ -32,24 +36,43 @@ func (t *timedFS) OpenReadWrite(name string) (vfs.File, error) {
 }
 
 func (t *timedFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
 	subdirectory, _, _ := strings.Cut(strings.TrimPrefix(name, filepath.Clean(t.dataDirectory)+"/"), "/")
-	return &timedFile{File: file, durations: t.durations.WithLabelValues(subdirectory)}, nil
+	countFailure := func(err error) error {
+		// A full disk has a metric of its own, and the API then leaves its files behind on purpose.
+		if err != nil && subdirectory == datadir.API && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, os.ErrClosed) {
+			t.registry.CountStorageFailure()
+		}
+		return err
+	}
+	if err != nil {
+		return nil, countFailure(err)
+	}
+	return &timedFile{file, t.registry.syncDurations.WithLabelValues(subdirectory), countFailure}, nil
 }
 
 type timedFile struct {
 	vfs.File
 	durations prometheus.Observer
+	// countFailure returns its argument.
+	countFailure func(error) error
+}
+
+func (f *timedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, f.countFailure(err)
+}
+
+func (f *timedFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	return count, f.countFailure(err)
 }
 
 func (f *timedFile) Sync() error {
 	defer prometheus.NewTimer(f.durations).ObserveDuration()
-	return f.File.Sync()
+	return f.countFailure(f.File.Sync())
 }
 
 func (f *timedFile) SyncData() error {
 	defer prometheus.NewTimer(f.durations).ObserveDuration()
-	return f.File.SyncData()
+	return f.countFailure(f.File.SyncData())
 }

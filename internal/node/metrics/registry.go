@@ -46,7 +46,8 @@ func NewRegistry(takeSnapshot func() Snapshot) *Registry {
 	r := &Registry{
 		registry: prometheus.NewRegistry(),
 		storageFailures: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "lace_storage_failures_total", Help: "Times that the data directory failed or could not be reopened.",
+			Name: "lace_storage_failures_total",
+			Help: "Times that the data directory failed or could not be reopened, or that a write below api/ failed.",
 		}),
 		syncDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "lace_fsync_duration_seconds", Help: "Duration of fsync, by subdirectory of the data directory.",
