@@ -3,6 +3,7 @@ package pagecache_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +32,26 @@ func TestEvictFilesContinuesAfterAnUnreadableDirectory(t *testing.T) {
 	}
 	if err := pagecache.EvictFiles(root.Name()); !errors.Is(err, syscall.ENAMETOOLONG) {
 		t.Errorf("EvictFiles returned %v, expected ENAMETOOLONG", err)
+	}
+	readBytes := testtool.CountDeviceReadBytes(t, func() { _, err = file.ReadAt(data, 0) })
+	if err != nil || readBytes < int64(len(data)) {
+		t.Errorf("%d of %d bytes came from the device; the error is %v", readBytes, len(data), err)
+	}
+}
+
+func TestEvictFilesFollowsSymbolicLinks(t *testing.T) {
+	root, linked := t.TempDir(), t.TempDir()
+	file, err := os.Create(filepath.Join(linked, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	data := make([]byte, 1<<20)
+	_, err = file.Write(data)
+	err = errors.Join(err, file.Sync(), os.Symlink(linked, filepath.Join(root, "own")),
+		os.Symlink(root, filepath.Join(linked, "cycle")), os.Symlink("missing", filepath.Join(root, "dangling")))
+	if err := errors.Join(err, pagecache.EvictFiles(root)); err != nil {
+		t.Fatal(err)
 	}
 	readBytes := testtool.CountDeviceReadBytes(t, func() { _, err = file.ReadAt(data, 0) })
 	if err != nil || readBytes < int64(len(data)) {
