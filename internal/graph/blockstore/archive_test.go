@@ -295,3 +295,23 @@ func TestArchiveThatFailsReadsIsReportedWhileNothingIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckAcceptsAnArchiveDirectoryThatAStartWouldCreate(t *testing.T) {
+	empty, filled := newOptions(simdisk.New(0).FS(), 0), newOptions(takeModelSnapshot(t, newModel(21, 100)).restore(t), 0)
+	empty.ArchiveDirectory, filled.ArchiveDirectory = "mounted/node", "mounted/node"
+	requireNoError(t, empty.FS.MkdirAll(empty.Directory, 0o700))
+	if _, err := Check(t.Context(), empty, network.Roster, nil); !errors.Is(err, ErrArchiveUnavailable) {
+		t.Errorf("without the parent directory, Check gave %v, expected ErrArchiveUnavailable", err)
+	}
+	for _, options := range []Options{empty, filled} {
+		requireNoError(t, options.FS.MkdirAll("mounted", 0o700))
+		requireIntactFiles(t, options)
+		if names := must(options.FS.List("mounted")); len(names) > 0 {
+			t.Errorf("Check has created %v", names)
+		}
+	}
+	requireNoError(t, filled.FS.Remove(filepath.Join(filled.Directory, "00000002.log")))
+	if report := must(Check(t.Context(), filled, network.Roster, nil)); len(report.Problems) == 0 {
+		t.Error("Check reports no missing log")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"sync"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -16,6 +17,8 @@ type overlayFS struct {
 	mu sync.Mutex
 	// files holds nil for a removed file.
 	files map[string]*overlayFile
+	// directories has those of MkdirAll as its keys.
+	directories sync.Map
 }
 
 // overlayFile supports what fileSet.replace and the reads need.
@@ -78,7 +81,34 @@ func (o *overlayFS) Remove(name string) error {
 	return nil
 }
 
-func (o *overlayFS) MkdirAll(string, fs.FileMode) error { return nil }
+func (o *overlayFS) MkdirAll(directory string, _ fs.FileMode) error {
+	o.directories.Store(directory, true)
+	return nil
+}
+
+// List omits the overlay's files, so a directory that only the overlay has is empty.
+func (o *overlayFS) List(directory string) ([]string, error) {
+	names, err := o.FS.List(directory)
+	if o.isOnlyInOverlay(directory, err) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// Stat describes a directory that only the overlay has as its parent.
+func (o *overlayFS) Stat(name string) (fs.FileInfo, error) {
+	info, err := o.FS.Stat(name)
+	if o.isOnlyInOverlay(name, err) {
+		return o.FS.Stat(filepath.Dir(name))
+	}
+	return info, err
+}
+
+// isOnlyInOverlay reports whether MkdirAll has created directory, for which the underlying file system has returned err.
+func (o *overlayFS) isOnlyInOverlay(directory string, err error) bool {
+	_, isCreated := o.directories.Load(directory)
+	return isCreated && errors.Is(err, fs.ErrNotExist)
+}
 
 func (f *overlayFile) ReadAt(dst []byte, offset int64) (int, error) {
 	return bytes.NewReader(f.data).ReadAt(dst, offset)
