@@ -44,6 +44,15 @@ groups:
           summary: No node has a quorum, so appends fail.
           action: Bring back the stopped nodes, or restore the network between the nodes.
 
+      - alert: LaceNoNodeReady
+        # Heartbeats need no disk and no key, so nodes that can store or sign nothing still know a leader.
+        expr: max by (job) (lace_ready) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node is ready, so clients are not served.
+          action: Run lace status, which names what each node waits for, such as a hanging disk.
+
       - alert: LacePeerLag
         # The minimum ignores bursts. At peak load, 45,000 blocks are one second of traffic.
         expr: min_over_time(lace_peer_lag_blocks[1m]) > 45000

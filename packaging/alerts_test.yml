@@ -9,6 +9,7 @@ tests:
       - { series: 'up{job="lace",instance="a"}', values: 1x70 0 1x60 }
       - { series: 'up{job="lace",instance="b"}', values: 1x130 }
       - { series: 'lace_ready{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
+      - { series: 'lace_ready{job="lace",instance="b"}', values: 1x70 0 1x60 }
       - { series: 'lace_quorum{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
       - { series: 'lace_quorum{job="lace",instance="b"}', values: 1x70 0 1x60 }
       - { series: 'lace_peer_lag_blocks{job="lace",instance="a",peer="p"}', values: 900x70 90000 900x60 }
@@ -62,6 +63,7 @@ tests:
           - { labels: '{alertname="LaceNodeDown",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceNodeNotReady",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceQuorumLost",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceNoNodeReady",severity="critical"}', value: 1 }
           - { labels: '{alertname="LacePeerLag",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceNoPeers",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceEquivocation",severity="critical"}', value: 1 }
@@ -187,3 +189,14 @@ tests:
         eval_time: 3m
         exp_samples: [{ labels: "{}", value: 1 }]
       - { expr: 'count(ALERTS{alertname="LaceReloadFailed"})', eval_time: 8m, exp_samples: [] }
+
+  - name: hanging disks raise a critical alert, although the nodes still know a leader
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lace",instance="a"}', values: 1x10 }
+      - { series: 'lace_quorum{job="lace",instance="a"}', values: 1x10 }
+      - { series: 'lace_ready{job="lace",instance="a"}', values: 1x3 0x6 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples: [{ labels: 'ALERTS{alertname="LaceNoNodeReady",alertstate="firing",job="lace",severity="critical"}', value: 1 }]
