@@ -143,6 +143,16 @@ func (f *fileSet) removeLocalLog(number uint32) error {
 	return f.fs.Remove(f.getPath(logID))
 }
 
+// hasOtherArchivedLog reports whether a segment's index and manifest are of one log, and the archive holds another.
+func (f *fileSet) hasOtherArchivedLog(number uint32) bool {
+	if f.hasLocalLog(number) || f.verifyManifest(number) != nil {
+		return false
+	}
+	index, err := f.readDirectory(number)
+	return err == nil && f.checkSameLog(index, manifestFile) == nil &&
+		errors.Is(f.checkSameLog(index, logFile), errIndexCorrupt)
+}
+
 func (f *fileSet) mayBeArchived(number uint32) bool {
 	return slices.ContainsFunc([]fileKind{logFile, packFile}, func(kind fileKind) bool {
 		_, err := f.fs.Stat(filepath.Join(f.archiveDirectory, fileID{number, kind}.String()))

@@ -9,8 +9,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
@@ -314,4 +316,47 @@ func TestCheckAcceptsAnArchiveDirectoryThatAStartWouldCreate(t *testing.T) {
 	if report := must(Check(t.Context(), filled, network.Roster, nil)); len(report.Problems) == 0 {
 		t.Error("Check reports no missing log")
 	}
+}
+
+func TestCheckAcceptsASnapshotWhoseArchivedSegmentWasMergedSince(t *testing.T) {
+	options := newOptions(simdisk.New(0).FS(), 64<<10)
+	options.ArchiveDirectory = "archive"
+	store, chain := must(Open(options)), network.Members[0].NewChain()
+	for store.active.number == 1 {
+		appendRanges(t, store, chain.Extend(1))
+	}
+	for range 3 * recentSegmentCount {
+		requireNoError(t, errors.Join(store.AppendAndSeal([]*block.HashedRange{chain.Extend(1)}, time.Now()), store.Sync()))
+	}
+	archiveAll(store)
+	copied := options
+	copied.Directory = "snapshot"
+	requireNoError(t, options.FS.MkdirAll(copied.Directory, 0o700))
+	copyFile := func(source, target string) {
+		requireNoError(t, durable.ReplaceFile(options.FS, target, must(durable.ReadFile(options.FS, source))))
+	}
+	for _, name := range must(options.FS.List(options.Directory)) {
+		copyFile(filepath.Join(options.Directory, name), filepath.Join(copied.Directory, name))
+	}
+	const archivedPath = "archive/00000001.log"
+	unmerged := must(durable.ReadFile(options.FS, archivedPath))
+	compactAll(t, store)
+	archiveAll(store)
+	merged := must(durable.ReadFile(options.FS, archivedPath))
+	if len(merged) >= len(unmerged) {
+		t.Fatalf("the archived log has %d bytes, expected fewer than %d after a merge", len(merged), len(unmerged))
+	}
+	requireIntactFiles(t, copied)
+
+	expectProblem := func(description string, options Options) {
+		if report := must(Check(t.Context(), options, network.Roster, nil)); len(report.Problems) == 0 {
+			t.Errorf("Check passes %s", description)
+		}
+	}
+	requireNoError(t, store.Close())
+	copyFile("snapshot/00000001.index", filepath.Join(options.Directory, "00000001.index"))
+	expectProblem("an index that is older than its manifest", options)
+	merged[len(merged)/2] ^= 1
+	requireNoError(t, durable.ReplaceFile(options.FS, archivedPath, merged))
+	expectProblem("a snapshot whose merged log is corrupt", copied)
 }

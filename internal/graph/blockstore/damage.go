@@ -136,7 +136,9 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 		s.addDamage(number, fmt.Sprintf("is truncated, corrupt or from another store after offset %d", replayed.size))
 		return damaged
 	}
-	if !errors.Is(cause, errNeedsManifest) {
+	// A check can read a snapshot, whose node has since merged the segment and replaced it in the archive.
+	isMergedSince := s.onProblem != nil && s.files.hasOtherArchivedLog(number)
+	if !errors.Is(cause, errNeedsManifest) && !isMergedSince {
 		s.reportProblem(slog.LevelWarn, cause.Error())
 	}
 	return s.rewriteSegment(replayed.segment, nil)
