@@ -57,7 +57,7 @@ func TestBarredNodeIsUnreadyUntilItsDecisionStatesAreRebuilt(t *testing.T) {
 	defer resumeSyncs()
 	startNode(t, configs[1], nil)
 	startNode(t, configs[2], nil)
-	node, readinessURL := openClient(t, organization.Profile).Node(0), organization.Nodes[0].MonitoringURL+"/readyz"
+	node, readinessURL := openFirstNodeClient(t, organization.Profile), organization.Nodes[0].MonitoringURL+"/readyz"
 	waitForAnswer(t, readinessURL, "503 ok storage\nok graph\nok own_chain\nfailed decisions")
 	status := testnetwork.Must(node.GetStatus(t.Context(), &lacev1.GetStatusRequest{}))
 	if status.GetReady() {

@@ -87,7 +87,7 @@ func TestNodeThatStartsWithoutSpaceReplacesAStaleArchivedSegment(t *testing.T) {
 	api := openClient(t, organization.Profile)
 	receipt := testnetwork.Must(api.Append(t.Context(), &lacev1.AppendRequest{}))
 	request := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
-	testnetwork.Must(api.Node(0).GetBlock(t.Context(), request))
+	testnetwork.Must(openFirstNodeClient(t, organization.Profile).GetBlock(t.Context(), request))
 	stop()
 
 	setup := testnetwork.Must(LoadSetup(settings))
