@@ -9,7 +9,7 @@ import (
 // is not necessarily verified. Treat it as immutable.
 type HashedRange struct {
 	Range
-	// Hashes[i] is the hash of the block at First+i.
+	// Hashes[i] is the hash of the block at First+i. It is nil in a range that SampleHashes has copied.
 	Hashes []Hash
 	// Credentials are those that the blocks carry, in order. If there is one,
 	// the last names the key that signs the range.
@@ -18,6 +18,8 @@ type HashedRange struct {
 	CredentialSequences []uint64
 	// LastRecordSequence is the sequence of the last block that is not Empty, or 0.
 	LastRecordSequence uint64
+
+	samples *hashSamples
 }
 
 // HashRange validates and hashes every block of r. It verifies no signature.
@@ -52,6 +54,9 @@ func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 // is for assembling a range that no one else uses yet: it appends to r.Bodies and
 // r.Hashes, and keeps r.Signature. After an error r must be discarded.
 func (r *HashedRange) Extend(bodies []byte) error {
+	if r.IsSampled() {
+		return r.extendSampled(bodies)
+	}
 	if err := r.hashBodies(bodies, &r.Hashes[r.Count-1], MaxRangeBlocks, nil); err != nil {
 		return err
 	}
@@ -94,7 +99,12 @@ func (r *HashedRange) hashBodies(data []byte, previousHash *Hash, maxCount int, 
 }
 
 // LastID returns the ID of the signed block.
-func (r *HashedRange) LastID() ID { return ID{r.Creator, r.Last(), r.Hashes[r.Count-1]} }
+func (r *HashedRange) LastID() ID {
+	if r.IsSampled() {
+		return ID{r.Creator, r.Last(), r.samples.last}
+	}
+	return ID{r.Creator, r.Last(), r.Hashes[r.Count-1]}
+}
 
 // HashAt returns the hash that the range attests at sequence, from First-1 to Last.
 func (r *HashedRange) HashAt(sequence uint64) (Hash, bool) {
@@ -103,6 +113,8 @@ func (r *HashedRange) HashAt(sequence uint64) (Hash, bool) {
 		return r.PreviousHash, true
 	case sequence < r.First || sequence > r.Last():
 		return Hash{}, false
+	case r.IsSampled():
+		return r.computeSampledHash(sequence), true
 	}
 	return r.Hashes[sequence-r.First], true
 }
@@ -116,6 +128,7 @@ func (r *HashedRange) TrimBefore(sequence uint64) *HashedRange {
 	if sequence > r.Last() {
 		return nil
 	}
+	r = r.ExpandHashes()
 	trimCount := int(sequence - r.First)
 	trimmed := *r
 	trimmed.First, trimmed.Count = sequence, r.Count-trimCount
@@ -135,8 +148,9 @@ func (r *HashedRange) TrimBefore(sequence uint64) *HashedRange {
 	return &trimmed
 }
 
-// ParseHeaders returns the header of each block without hashing again.
+// ParseHeaders returns the header of each block. Only a sampled range is hashed again.
 func (r *HashedRange) ParseHeaders() []Header {
+	r = r.ExpandHashes()
 	headers := make([]Header, r.Count)
 	data, previousHash := r.Bodies, r.PreviousHash
 	for i := range headers {
@@ -154,6 +168,7 @@ func (r *HashedRange) Join(next *HashedRange, maxCount int) *HashedRange {
 		len(r.Bodies)+len(next.Bodies) > MaxRangeBytes {
 		return nil
 	}
+	r, next = r.ExpandHashes(), next.ExpandHashes()
 	joined := *r
 	joined.Count, joined.Signature = r.Count+next.Count, next.Signature
 	joined.Bodies, joined.Hashes = slices.Concat(r.Bodies, next.Bodies), slices.Concat(r.Hashes, next.Hashes)

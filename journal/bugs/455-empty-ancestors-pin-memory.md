@@ -1,12 +1,17 @@
-# 455: ancestor replies of empty blocks pin 550 MiB (open)
+# 455: ancestor replies and packs of empty blocks pinned 550 MiB
 
 - **Found by** a model that acted as a tester, on real processes.
-- **How it showed.** One member answered a walk with 8 MB of empty blocks, and kept the fetch open. The node held 570 to 590 MiB, and its collector ran without pause. Each such neighbor adds as much: seven took 3.9 GiB.
-- **Cause.** The walk bounds its memory by encoded bytes. An empty block is 1 byte there, and about 70 in the hashes and the index. By the code, a waiting pack of empty blocks has the same ratio.
-- **Fix.** None.
-- **Test.** `testdata/known-issues/empty_ancestors_pin_memory.py`.
+- **How it showed.** One member answered a walk with 8 MB of empty blocks, and kept the fetch open. The node held 570 to 590 MiB, and its collector ran without pause. Each such neighbor added as much: seven took 3.9 GiB. A waiting pack of 4 MB took the node to 565 MiB too.
+- **Cause.** Walks and packs bound their memory by encoded bytes. An empty block without pointers is 1 byte there, and was about 70 in the hashes and the index.
+  The gate had a related error: it did not count the hashes of a range's trimmed prefix, which made a pending range 15 times its counted size.
+- **Fix.** The hash of such a block follows from its parent's ID. So a range that has mostly those keeps every 16th hash, and those around its other blocks. To find a block by hash,
+  the index derives up to 15 successors until it meets a kept one, which is exact and does not depend on the number of ranges. A pack is sampled while it is decoded, and expanded once a quota has admitted it.
+  No limit changes, so nothing new is refused. The gate copies the hashes that remain after a trim.
+- **Test.** ancestry `TestEmptyAncestorsTakeLittleMemory` and pack `TestWaitingPackOfMinimalBlocksTakesLittleMemory`, with the others of both `minimal_blocks_test.go`; causal `TestOverlappingRangesKeepNoMoreMemoryThanTheGateCounts`.
+  The tester's script now peaks at 139 MiB and takes 4 s of CPU time, against 583 MiB and 38 s.
 - **Failed attempts.** On paper:
   - Counting each block as 33 bytes. A group limits only its bytes, so a cycle of ranges in an honest block's past can have 4 million blocks. It would no longer fit, and that chain would stop for good.
   - The same, with a return to bytes once a checkpoint repeats. A member can cause that with a cycle of its own range and an honest tip.
   - Dropping the ranges that no request has led to. A linked chain of empty blocks costs the same.
-- **What would work.** Packs and walks that keep only each range's ends, and hash it again on demand; or a limit on the blocks of a group, which changes what a stored log may hold.
+  - Keeping only each range's ends. A lookup would hash every range of that creator which covers the sequence, and a neighbor can send 20,000 of those.
+- **Cost.** A sampled range is hashed two to four times before it is stored. No honest member makes one.

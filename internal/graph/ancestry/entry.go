@@ -1,12 +1,8 @@
 package ancestry
 
-import (
-	"hash/maphash"
+import "github.com/salvora/blocklace/block"
 
-	"github.com/salvora/blocklace/block"
-)
-
-// entry is a range that waits.
+// entry is a range that waits. Its hashes may be sampled.
 type entry struct {
 	*block.HashedRange
 	// isSigned means that the creator's signature is verified, so that it can be made to pay.
@@ -32,30 +28,4 @@ type entry struct {
 type dependency struct {
 	sequence uint64
 	id       block.ID
-}
-
-// entryIndex finds the entry of a block. Its keys are short, since a block can be one byte on the link.
-// They are seeded, so that nobody can make two blocks collide.
-type entryIndex struct {
-	seed    maphash.Seed
-	entries map[uint64]*entry
-}
-
-func newEntryIndex() entryIndex { return entryIndex{maphash.MakeSeed(), map[uint64]*entry{}} }
-
-func (x entryIndex) add(added *entry) {
-	for _, hash := range added.Hashes {
-		x.entries[maphash.Comparable(x.seed, hash)] = added
-	}
-}
-
-func (x entryIndex) find(id block.ID) *entry {
-	found := x.entries[maphash.Comparable(x.seed, id.Hash)]
-	if found == nil || found.Creator != id.Creator {
-		return nil
-	}
-	if hash, _ := found.HashAt(id.Sequence); hash != id.Hash {
-		return nil
-	}
-	return found
 }

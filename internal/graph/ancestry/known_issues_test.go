@@ -2,11 +2,8 @@ package ancestry_test
 
 import (
 	"flag"
-	"runtime"
 	"testing"
 
-	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/ancestry"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testquota"
@@ -69,38 +66,4 @@ func TestSparseBacklogFromItsOwnCreatorArrivesAtOnce(t *testing.T) {
 		t.Errorf("the backlog is deferred after %d of %d blocks",
 			f.Store.Committed().Head(f.offender.Head().Creator).Sequence, f.offender.Head().Sequence)
 	}
-}
-
-// An empty block takes one byte of a reply.
-func TestEmptyAncestorsTakeLittleMemory(t *testing.T) {
-	skipKnownIssue(t)
-	const maxFactor = 8
-	f := newFixture(t)
-	var reply []block.Range
-	var byteCount int
-	for range 200 {
-		for range 255 {
-			f.offender.AppendHeader(block.Header{Empty: true})
-		}
-		reply = append(reply, f.offender.Publish().Range)
-		byteCount += reply[len(reply)-1].EncodedSize()
-	}
-	options := ancestry.Options{View: f.Store.Committed(), MaxGroupBytes: f.maxGroupBytes}
-	pointing := []*block.HashedRange{f.NewChain(testquota.Importer).Extend(1, f.offender.Head())}
-	resolver := ancestry.NewResolver(options, pointing, func(int) bool { return true })
-	testnetwork.Must(resolver.Advance(f.NewPlan()))
-	measureHeapBytes := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
-	startBytes := measureHeapBytes()
-	if err := resolver.AddReply(testnetwork.Must(ancestry.HashReply(reply))); err != nil {
-		t.Fatal(err)
-	}
-	if keptBytes := measureHeapBytes() - startBytes; keptBytes > maxFactor*byteCount {
-		t.Errorf("a reply of %d bytes keeps %d of memory, expected at most %d times as much", byteCount, keptBytes, maxFactor)
-	}
-	runtime.KeepAlive([]any{f, reply, resolver})
 }

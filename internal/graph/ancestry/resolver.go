@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/quota"
 )
 
@@ -63,8 +64,10 @@ type Resolver struct {
 	options Options
 	packed  []*entry
 	// packedIndex has the first indexedCount of packed.
-	packedIndex, fetchedIndex entryIndex
+	packedIndex, fetchedIndex *pack.HashIndex[*entry]
 	indexedCount              int
+	// omittedBlocks caches the results of findOmitted. A pointer or a range has named each of its keys.
+	omittedBlocks map[block.ID]*entry
 	// fetchedBytes counts the ranges in fetchedIndex.
 	fetchedBytes int
 	// checkpoints replace the fetched ranges whenever those outgrow their memory. The walk
@@ -84,16 +87,18 @@ type Resolver struct {
 // NewResolver returns the resolver of a pack's ranges. isSigned tells whether the
 // signature of the range at an index is verified.
 func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(index int) bool) *Resolver {
-	r := &Resolver{options: options, packedIndex: newEntryIndex(), depth: initialDepth, exemptions: map[block.ID]bool{}}
+	r := &Resolver{
+		options: options, packedIndex: pack.NewHashIndex[*entry](), depth: initialDepth, exemptions: map[block.ID]bool{},
+	}
 	for index, signed := range ranges {
-		r.packed = append(r.packed, &entry{HashedRange: signed, isSigned: isSigned(index)})
+		r.packed = append(r.packed, &entry{HashedRange: signed.SampleHashes(), isSigned: isSigned(index)})
 	}
 	r.dropFetched()
 	return r
 }
 
 func (r *Resolver) dropFetched() {
-	r.fetchedIndex, r.fetchedBytes = newEntryIndex(), 0
+	r.fetchedIndex, r.fetchedBytes, r.omittedBlocks = pack.NewHashIndex[*entry](), 0, map[block.ID]*entry{}
 	for _, packed := range r.packed {
 		packed.absentSequence = 0
 	}
@@ -101,7 +106,10 @@ func (r *Resolver) dropFetched() {
 
 // dropPack leaves the walk to the source's own ranges. Those form no cycle beyond a group, unlike the ones that it
 // has merged into the pack.
-func (r *Resolver) dropPack() { r.packed, r.packedIndex, r.isPackDropped = nil, newEntryIndex(), true }
+func (r *Resolver) dropPack() {
+	r.packed, r.packedIndex, r.isPackDropped = nil, pack.NewHashIndex[*entry](), true
+	clear(r.omittedBlocks)
+}
 
 // isCheckpointRepeated reports whether the walk has returned to a block that an earlier checkpoint waits for.
 func (r *Resolver) isCheckpointRepeated() bool {
@@ -112,20 +120,42 @@ func (r *Resolver) isCheckpointRepeated() bool {
 // indexPacked continues the index of the pack, and reports whether that is complete.
 func (r *Resolver) indexPacked() (isComplete bool) {
 	for blockCount := 0; r.indexedCount < len(r.packed) && blockCount < maxIndexedBlockCount; r.indexedCount++ {
-		r.packedIndex.add(r.packed[r.indexedCount])
-		blockCount += r.packed[r.indexedCount].Count
+		next := r.packed[r.indexedCount]
+		r.packedIndex.Add(next.HashedRange, next)
+		blockCount += next.Count
 	}
 	return r.indexedCount >= len(r.packed)
 }
 
 // find returns the waiting range that holds a block, or nil.
 func (r *Resolver) find(id block.ID) *entry {
-	return cmp.Or(r.packedIndex.find(id), r.fetchedIndex.find(id))
+	if found := r.findWithoutHashing(id); found != nil {
+		return found
+	}
+	return r.findOmitted(id)
+}
+
+func (r *Resolver) findWithoutHashing(id block.ID) *entry {
+	packed, _ := r.packedIndex.FindKept(id)
+	fetched, _ := r.fetchedIndex.FindKept(id)
+	return cmp.Or(packed, fetched, r.omittedBlocks[id])
+}
+
+// findOmitted is find for a block whose hash a sampled range omits.
+func (r *Resolver) findOmitted(id block.ID) *entry {
+	found, isFound := r.packedIndex.FindOmitted(id)
+	if !isFound {
+		found, isFound = r.fetchedIndex.FindOmitted(id)
+	}
+	if isFound {
+		r.omittedBlocks[id] = found
+	}
+	return found
 }
 
 // Step is what a resolver needs next. If it is empty, the resolver has finished.
 type Step struct {
-	// Batch is a causally closed group that the plan pays for. The caller verifies and stores it.
+	// Batch is a causally closed group that the plan pays for. Its ranges may be sampled. The caller verifies and stores it.
 	Batch []*block.HashedRange
 	// Missing lists blocks to request with Depth. The caller passes the reply to AddReply.
 	Missing []block.ID
@@ -197,8 +227,9 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 		r.dropFetched()
 	}
 	for _, signed := range ranges {
-		if !r.overlapsEntry(signed) {
-			r.fetchedIndex.add(&entry{HashedRange: signed})
+		if !r.packedIndex.Overlaps(signed) && !r.fetchedIndex.Overlaps(signed) {
+			added := &entry{HashedRange: signed.SampleHashes()}
+			r.fetchedIndex.Add(added.HashedRange, added)
 			r.fetchedBytes += signed.EncodedSize()
 		}
 	}
@@ -212,15 +243,6 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 		}
 	}
 	return nil
-}
-
-func (r *Resolver) overlapsEntry(signed *block.HashedRange) bool {
-	for index, hash := range signed.Hashes {
-		if r.find(block.ID{Creator: signed.Creator, Sequence: signed.First + uint64(index), Hash: hash}) != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // IsComplete reports whether the whole pack is stored. Otherwise later packs may depend on the rest.

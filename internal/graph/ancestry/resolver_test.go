@@ -94,7 +94,7 @@ func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, er
 			plan.Commit()
 			for index, signed := range step.Batch {
 				heldCount := testnetwork.Must(pack.CountHeldBlocks(signed, f.Store.Committed().Contains))
-				step.Batch[index] = signed.TrimBefore(signed.First + uint64(heldCount))
+				step.Batch[index] = signed.ExpandHashes().TrimBefore(signed.First + uint64(heldCount))
 			}
 			f.StorePack(step.Batch...)
 		case len(step.Missing) > 0:

@@ -142,7 +142,11 @@ func (s *search) visitRoot(root need) outcome {
 
 // visitBlock also returns the block's entry if its component is not yet complete, and whether the store holds the block.
 func (s *search) visitBlock(target need) (result outcome, open *entry, isHeld bool) {
-	found := s.find(target.id)
+	found := s.findWithoutHashing(target.id)
+	// Otherwise each search would hash for each of the missing blocks, of which there can be 200,000.
+	if found == nil && s.mayRequest(target.id) {
+		found = s.findOmitted(target.id)
+	}
 	target.IsExempt = target.IsExempt || s.exemptions[target.id] ||
 		found != nil && target.id.Sequence <= found.exemptSequence
 	switch {
@@ -166,10 +170,15 @@ func (s *search) visitBlock(target need) (result outcome, open *entry, isHeld bo
 	return found.search.outcome, open, false
 }
 
-// visitMissing visits a block that no waiting range holds.
+// mayRequest reports whether the next request has room for a block, and does not have it yet.
+func (s *search) mayRequest(id block.ID) bool {
+	return len(s.missing) < wire.MaxAncestorRequestCount && !s.isMissing[id]
+}
+
+// visitMissing visits a block for which the search has found no waiting range.
 func (s *search) visitMissing(target need) outcome {
 	switch {
-	case len(s.missing) == wire.MaxAncestorRequestCount || s.isMissing[target.id]:
+	case !s.mayRequest(target.id):
 		return waiting
 	case s.lookUp(target.id):
 		s.lookupCount++
@@ -329,7 +338,8 @@ func (s *search) addToBatch(component []*entry) outcome {
 func (s *search) trimHeldBlocks(ranges []*block.HashedRange) []*block.HashedRange {
 	trimmed := slices.Clone(ranges)
 	for index, signed := range ranges {
-		if signed.Count == 1 || !s.lookUp(block.ID{Creator: signed.Creator, Sequence: signed.First, Hash: signed.Hashes[0]}) {
+		firstHash, _ := signed.HashAt(signed.First)
+		if signed.Count == 1 || !s.lookUp(block.ID{Creator: signed.Creator, Sequence: signed.First, Hash: firstHash}) {
 			continue
 		}
 		heldCount, err := pack.CountHeldBlocks(signed, s.options.View.Contains)

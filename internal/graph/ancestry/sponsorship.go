@@ -10,7 +10,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/quota"
-	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 const (
@@ -106,7 +105,7 @@ func (s *search) verifyCredential(credential *block.Credential) *block.PublicKey
 
 // findStoredKey makes a lookup only where visitMissing would, which bounds those that fail.
 func (s *search) findStoredKey(id block.ID) *block.PublicKey {
-	if len(s.missing) == wire.MaxAncestorRequestCount || s.isMissing[id] {
+	if !s.mayRequest(id) {
 		return nil
 	}
 	credential, err := s.options.View.CredentialAt(id)

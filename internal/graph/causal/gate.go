@@ -156,6 +156,7 @@ func (g *Gate) Add(entry *Entry) bool {
 	creator := entry.Range.Creator
 	if tail := g.Tail(creator); entry.Range.First <= tail.Sequence {
 		entry.Range, entry.areTargetsListed = entry.Range.TrimBefore(tail.Sequence+1), false
+		entry.Range.Hashes = slices.Clone(entry.Range.Hashes) // The quotas do not count those of the trimmed blocks.
 	}
 	pending := g.queues[creator]
 	creatorBytes := g.CountCreatorBytes(creator) + entry.countBytes()

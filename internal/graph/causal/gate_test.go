@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 var testNetwork = testnetwork.New(1, 20)
@@ -215,5 +216,23 @@ func TestDeferredGroupDelaysNoOtherCreator(t *testing.T) {
 		if err != nil || committedCount != expectedCount || f.HasEntryBefore(time.Now()) != (round == 0) {
 			t.Errorf("drain %d committed %d groups (%v), expected %d", round, committedCount, err, expectedCount)
 		}
+	}
+}
+
+// Each range repeats 255 pending blocks, and adds one.
+func TestOverlappingRangesKeepNoMoreMemoryThanTheGateCounts(t *testing.T) {
+	const rangeCount, maxFactor = 1000, 2
+	f := newFixture(t, 1<<20)
+	chain := f.chains[0]
+	f.offer(chain.Extend(256, f.chains[1].Extend(1).LastID()))
+	chain.AppendMinimal(rangeCount)
+	startBytes := testtool.GetLiveHeapBytes()
+	for index := range uint64(rangeCount) {
+		f.offer(chain.SignRange(2+index, 257+index))
+	}
+	keptBytes := testtool.GetLiveHeapBytes() - startBytes
+	if f.Tail(chain.Head().Creator) != chain.Head() || keptBytes > maxFactor*f.PendingBytes() {
+		t.Errorf("the gate keeps %d bytes and counts %d, expected all ranges in at most %d times the count",
+			keptBytes, f.PendingBytes(), maxFactor)
 	}
 }

@@ -15,45 +15,33 @@ type blockIndex map[block.MemberID]*creatorIndex
 // which is all of them unless the creator has forked, is searched by sequence.
 // The other blocks are indexed by hash.
 type creatorIndex struct {
-	run    []indexedRange
-	others map[block.Hash]indexedBlock
-}
-
-type indexedRange struct {
-	first  uint64
-	hashes []block.Hash
-	index  int
-}
-
-type indexedBlock struct {
-	sequence uint64
-	index    int
+	run    []rangeWithValue[int]
+	others *HashIndex[int]
 }
 
 // add indexes a range, and returns the earlier range that holds its parent.
 func (x blockIndex) add(hashed *block.HashedRange, index int) (int, error) {
 	parent := hashed.ParentID()
 	parentIndex, creator := x.find(&parent), x[hashed.Creator]
-	added := indexedRange{hashed.First, hashed.Hashes, index}
+	added := rangeWithValue[int]{hashed, index}
 	if creator == nil {
-		x[hashed.Creator] = &creatorIndex{run: []indexedRange{added}}
+		x[hashed.Creator] = &creatorIndex{run: []rangeWithValue[int]{added}}
 		return noRange, nil
 	}
 	last := &creator.run[len(creator.run)-1]
-	if creator.others == nil && parentIndex == last.index && hashed.First == last.first+uint64(len(last.hashes)) {
+	if creator.others == nil && parentIndex == last.value && parent.Sequence == last.Last() {
 		creator.run = append(creator.run, added)
 		return parentIndex, nil
 	}
 	if creator.others == nil {
-		creator.others = map[block.Hash]indexedBlock{}
+		creator.others = NewHashIndex[int]()
 	}
-	for i, hash := range hashed.Hashes {
-		id := block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(i), Hash: hash}
-		if x.find(&id) != noRange {
-			return noRange, fmt.Errorf("block %s appears twice", id)
-		}
-		creator.others[hash] = indexedBlock{id.Sequence, index}
+	// The run is one chain, so an overlap with it begins where the later of the two does.
+	start := getBlockID(hashed, min(max(hashed.First, creator.run[0].First), hashed.Last()))
+	if creator.findInRun(&start) != noRange || creator.others.Overlaps(hashed) {
+		return noRange, fmt.Errorf("a block of the range that ends in %s appears twice", hashed.LastID())
 	}
+	creator.others.Add(hashed, index)
 	return parentIndex, nil
 }
 
@@ -63,20 +51,26 @@ func (x blockIndex) find(id *block.ID) int {
 	if creator == nil {
 		return noRange
 	}
-	low, high := 0, len(creator.run)
+	if index := creator.findInRun(id); index != noRange || creator.others == nil {
+		return index
+	}
+	if index, isFound := creator.others.Find(*id); isFound {
+		return index
+	}
+	return noRange
+}
+
+func (c *creatorIndex) findInRun(id *block.ID) int {
+	low, high := 0, len(c.run)
 	for high-low > 1 {
-		if middle := (low + high) / 2; creator.run[middle].first <= id.Sequence {
+		if middle := (low + high) / 2; c.run[middle].First <= id.Sequence {
 			low = middle
 		} else {
 			high = middle
 		}
 	}
-	// The subtraction wraps around for a sequence before the run.
-	if r := &creator.run[low]; id.Sequence-r.first < uint64(len(r.hashes)) && r.hashes[id.Sequence-r.first] == id.Hash {
-		return r.index
-	}
-	if other, ok := creator.others[id.Hash]; ok && other.sequence == id.Sequence {
-		return other.index
+	if containsBlock(c.run[low].HashedRange, *id) {
+		return c.run[low].value
 	}
 	return noRange
 }

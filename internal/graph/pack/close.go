@@ -13,14 +13,15 @@ import (
 //
 // It must run on the store's writer goroutine, with no Append between it and the
 // Append of its result. Its cost follows the number of ranges and of pointers into
-// packs that were uncommitted during Verify, not the number of blocks. Errors wrap
+// packs that were uncommitted during Verify, not the number of blocks, except
+// that it hashes the sampled ranges of its result again. Errors wrap
 // ErrNotClosed, ErrInvalid or a read error. After an error it may be called again.
 func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
 	return p.CloseIfAdmitted(view, func([]*block.HashedRange) bool { return true })
 }
 
 // CloseIfAdmitted is Close, but returns ErrNotClosed unless isAdmitted accepts the group. It asks before it checks
-// the keys, whose cost only the creators' quotas bound.
+// the keys and expands the sampled ranges, whose cost only the creators' quotas bound.
 func (p *Pack) CloseIfAdmitted(
 	view blockstore.View,
 	isAdmitted func(group []*block.HashedRange) bool,
@@ -54,6 +55,9 @@ func (p *Pack) CloseIfAdmitted(
 	if err := p.checkKeys(view); err != nil {
 		return nil, err
 	}
+	for index, signed := range group {
+		group[index] = signed.ExpandHashes()
+	}
 	return group, nil
 }
 
@@ -84,9 +88,7 @@ func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error
 func CountHeldBlocks(hashed *block.HashedRange, contains func(block.ID) (bool, error)) (int, error) {
 	low, high := 0, hashed.Count
 	for probe := high - 1; low < high; probe = (low + high) / 2 {
-		isHeld, err := contains(
-			block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(probe), Hash: hashed.Hashes[probe]},
-		)
+		isHeld, err := contains(getBlockID(hashed, hashed.First+uint64(probe)))
 		if err != nil {
 			return 0, err
 		}

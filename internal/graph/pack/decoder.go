@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
-// decoder rebuilds and hashes the merged ranges of a pack.
+// decoder rebuilds and hashes the merged ranges of a pack. It samples the hashes of each range as that grows.
 type decoder struct {
 	ranges []*block.HashedRange
 	// targets lists the targets of the pointers that were not derived.
@@ -40,7 +40,7 @@ func (d *decoder) decodePack(data []byte, maxGroupBytes int) error {
 		if err != nil {
 			return fmt.Errorf("range %d: %w", len(d.ranges), err)
 		}
-		d.ranges, data = append(d.ranges, hashed), rest
+		d.ranges, data = append(d.ranges, hashed.SampleHashes()), rest
 		d.listTargets(signed.Bodies, nil)
 	}
 	if len(data) == 0 {
@@ -66,8 +66,8 @@ func (d *decoder) decodePack(data []byte, maxGroupBytes int) error {
 	return reader.Finish()
 }
 
-func (d *decoder) readRange(reader *binenc.Reader) *block.HashedRange {
-	return d.ranges[reader.ReadUvarint("range index", 0, uint64(len(d.ranges)-1))]
+func (d *decoder) readRangeIndex(reader *binenc.Reader) uint64 {
+	return reader.ReadUvarint("range index", 0, uint64(len(d.ranges)-1))
 }
 
 // reserveRanges gives each extended range buffers of its final size. The capacity
@@ -76,10 +76,10 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 	for _, hashed := range d.ranges {
 		hashed.Bodies = slices.Clip(hashed.Bodies)
 	}
-	// Each added block takes at least one byte of the pack, and 32 of memory.
+	// Each added block takes at least one byte of the pack.
 	remainingCount := len(reader.Rest())
 	for range reader.ReadCount("size count", len(d.ranges), 3) {
-		hashed := d.readRange(reader)
+		hashed := d.ranges[d.readRangeIndex(reader)]
 		addedCount := int(reader.ReadUvarint("added block count", 1, uint64(min(block.MaxRangeBlocks, remainingCount))))
 		maxAddedBytes := uint64(min(block.MaxRangeBytes, remainingBytes))
 		addedBytes := int(reader.ReadUvarint("added body bytes", uint64(addedCount), maxAddedBytes))
@@ -91,12 +91,15 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 		}
 		remainingBytes, remainingCount = remainingBytes-addedBytes, remainingCount-addedCount
 		hashed.Bodies = append(make([]byte, 0, len(hashed.Bodies)+addedBytes), hashed.Bodies...)
-		hashed.Hashes = slices.Grow(hashed.Hashes, addedCount)
+		if !hashed.IsSampled() {
+			hashed.Hashes = slices.Grow(hashed.Hashes, min(addedCount, addedBytes/len(block.Hash{})))
+		}
 	}
 }
 
 func (d *decoder) decodeExtension(reader *binenc.Reader) error {
-	extended := d.readRange(reader)
+	index := d.readRangeIndex(reader)
+	extended := d.ranges[index]
 	bodies, derivedOffsets := d.bodies[:0], d.derivedOffsets[:0]
 	remainingBytes := cap(extended.Bodies) - len(extended.Bodies)
 	for derivedCount := reader.ReadUvarint("derived pointer count", 0, block.MaxRangeBytes); ; derivedCount-- {
@@ -109,11 +112,8 @@ func (d *decoder) decodeExtension(reader *binenc.Reader) error {
 		}
 		indexAndKind := reader.ReadUvarint("target range and kind", 0, uint64(2*len(d.ranges)-1))
 		target := d.ranges[indexAndKind>>1]
-		offset := target.Count - 1 - int(reader.ReadUvarint("target distance", 0, uint64(target.Count-1)))
-		pointer := block.Pointer{
-			ID:   block.ID{Creator: target.Creator, Sequence: target.First + uint64(offset), Hash: target.Hashes[offset]},
-			Kind: block.PointerKind(indexAndKind & 1),
-		}
+		sequence := target.Last() - reader.ReadUvarint("target distance", 0, uint64(target.Count-1))
+		pointer := block.Pointer{ID: getBlockID(target, sequence), Kind: block.PointerKind(indexAndKind & 1)}
 		derivedOffsets, bodies = append(derivedOffsets, len(bodies)), pointer.AppendEncoding(bodies)
 	}
 	d.bodies, d.derivedOffsets = bodies, derivedOffsets
@@ -123,6 +123,7 @@ func (d *decoder) decodeExtension(reader *binenc.Reader) error {
 	if err := extended.Extend(bodies); err != nil {
 		return err
 	}
+	d.ranges[index] = extended.SampleHashes()
 	d.listTargets(bodies, derivedOffsets)
 	return nil
 }

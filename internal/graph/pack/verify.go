@@ -189,7 +189,7 @@ func (p *Pack) BlockCount() int { return p.blockCount }
 // IsSigned reports whether the signature of a range is verified, under a key that its chain has or is about to have.
 func (p *Pack) IsSigned(index int) bool { return p.ranges[index].isValid }
 
-// Ranges returns all ranges of the pack, untrimmed. Their signatures are only
+// Ranges returns all ranges of the pack, untrimmed and possibly sampled. Their signatures are only
 // known to be valid once Close has succeeded.
 func (p *Pack) Ranges() []*block.HashedRange {
 	ranges := make([]*block.HashedRange, len(p.ranges))

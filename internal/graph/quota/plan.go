@@ -195,6 +195,9 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 		}
 	}
 
+	if !isMain {
+		signed = signed.ExpandHashes() // It is compared with each head and each relayed end of its creator's forks.
+	}
 	branchPayer, end := payer, p.describeRelayedEnd(signed, isMain, sponsorship, payer)
 	if end != nil && !end.isSponsoredByRelay && !end.isExempt {
 		if payer = p.findRelayPayer(creator.id, sponsorship, payer); payer == nil {

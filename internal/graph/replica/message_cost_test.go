@@ -498,21 +498,15 @@ func TestWaitingPackDoesNotKeepTheRestOfItsFrame(t *testing.T) {
 	padding := &wire.Document{Kind: wire.EquivocationProof, Encoding: f.forgeProof().AppendEncoding(nil)}
 	frame := wire.Append(nil, padding)
 	frame = wire.Append(slices.Repeat(frame, paddingBytes/len(frame)), encodePack(chain.Extend(1).Range))
-	startBytes := getLiveHeapBytes()
+	startBytes := testtool.GetLiveHeapBytes()
 	for range packCount {
 		link.frames = append(link.frames, slices.Clone(frame))
 	}
 	f.node.HandleReadable(link)
 	f.loop.runFor(500)
-	if keptBytes := getLiveHeapBytes() - startBytes; len(link.frames) > 0 || keptBytes > packCount*paddingBytes/4 {
+	if keptBytes := testtool.GetLiveHeapBytes() - startBytes; len(link.frames) > 0 ||
+		keptBytes > packCount*paddingBytes/4 {
 		t.Errorf("%d small packs keep %d bytes, with %d frames unread", packCount, keptBytes, len(link.frames))
 	}
 	runtime.KeepAlive(f)
-}
-
-func getLiveHeapBytes() int {
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc)
 }

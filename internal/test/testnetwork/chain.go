@@ -95,6 +95,14 @@ func (c *Chain) Extend(blockCount int, tips ...block.ID) *block.HashedRange {
 	return c.Publish()
 }
 
+// AppendMinimal appends blockCount empty blocks without pointers, each of which takes one byte of a range.
+func (c *Chain) AppendMinimal(blockCount int) block.ID {
+	for range blockCount {
+		c.AppendHeader(block.Header{Empty: true})
+	}
+	return c.Head()
+}
+
 // Publish signs the blocks appended since the last Publish or the fork point.
 func (c *Chain) Publish() *block.HashedRange {
 	first := c.signedUntil + 1
