@@ -53,8 +53,8 @@ func TestCycleOfMinimalBlocksInAnHonestPastIsStored(t *testing.T) {
 	}
 	f.source.StorePack(append(cycle, chains[0].Publish(), chains[1].Publish())...)
 	f.expectResolution(true, f.pointAtSource(testquota.Honest, chains[1].Head()))
-	if f.batchCount > 1 {
-		t.Errorf("the past is stored in %d batches, expected 1", f.batchCount)
+	if f.batchCount != 2 {
+		t.Errorf("the past is stored in %d batches, expected one for the cycle and one for the rest", f.batchCount)
 	}
 }
 
@@ -75,5 +75,19 @@ func TestPointersIntoRunsOfMinimalBlocksTakeFewRequests(t *testing.T) {
 	f.expectResolution(true, honest.Publish())
 	if f.requestCount > maxRequestCount {
 		t.Errorf("%d targets take %d requests, expected at most %d", targetCount, f.requestCount, maxRequestCount)
+	}
+}
+
+func TestLongForkOfMinimalBlocksIsStoredInAsManyBatchesAsOneOfRecords(t *testing.T) {
+	const rangeCount = 100
+	f := newFixture(t)
+	fork := testquota.StartFork(f.offender, 1, 0)
+	for range rangeCount {
+		fork.AppendMinimal(255)
+		f.source.StorePack(fork.Publish())
+	}
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, fork.Head()))
+	if expected := 1 + rangeCount*255*33/f.maxGroupBytes; f.batchCount != expected {
+		t.Errorf("the fork is stored in %d batches, expected %d", f.batchCount, expected)
 	}
 }

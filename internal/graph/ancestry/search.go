@@ -51,6 +51,7 @@ type search struct {
 
 	batch                         []*block.HashedRange
 	batchBytes, batchPointerCount int
+	batchBlockCount               int
 	isFull                        bool
 	missing                       []need
 	isMissing                     map[block.ID]bool
@@ -302,14 +303,14 @@ func (s *search) addToBatch(component []*entry) outcome {
 	}
 	slices.SortStableFunc(component, func(a, b *entry) int { return cmp.Compare(a.First, b.First) })
 	ranges, sponsorships := make([]*block.HashedRange, len(component)), make([]quota.Sponsorship, len(component))
-	byteCount, pointerCount := 0, 0
+	byteCount, blockCount, pointerCount := 0, 0, 0
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
 		sponsorships[index].HasUnneededEnd = s.hasUnneededEnd(member)
 		sponsorships[index].HasExemptEnd = member.search.target.id.Sequence < member.Last() && !s.hasUnneededEnd(member)
 		sponsorships[index].Source = s.options.Source
 		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
-		byteCount += member.EncodedSize()
+		byteCount, blockCount = byteCount+member.EncodedSize(), blockCount+member.Count
 		pointerCount += member.pointerCount + credentialWeight*len(member.Credentials)
 	}
 	if isDependency && s.rollBack == nil {
@@ -319,7 +320,8 @@ func (s *search) addToBatch(component []*entry) outcome {
 	case byteCount > s.options.MaxGroupBytes:
 		s.oversized = append(s.oversized, first)
 		return waiting
-	case s.isFull || s.batchBytes+byteCount > s.options.MaxGroupBytes:
+	case s.isFull || s.batchBytes+byteCount > s.options.MaxGroupBytes ||
+		len(s.batch) > 0 && s.batchBlockCount+blockCount > pack.ComputeMaxBlockCount(s.options.MaxGroupBytes):
 		s.isFull = true
 		return waiting
 	case !s.plan.Add(s.trimHeldBlocks(ranges), sponsorships):
@@ -327,7 +329,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	}
 	s.batch, s.batchBytes = append(s.batch, ranges...), s.batchBytes+byteCount
 	s.rootEntries = append(s.rootEntries, component...)
-	s.batchPointerCount += pointerCount
+	s.batchBlockCount, s.batchPointerCount = s.batchBlockCount+blockCount, s.batchPointerCount+pointerCount
 	s.isFull = len(s.batch) >= maxBatchRangeCount+quota.MaxSponsoredBranchCount ||
 		s.batchPointerCount >= maxBatchPointerCount
 	return ready
@@ -351,10 +353,11 @@ func (s *search) trimHeldBlocks(ranges []*block.HashedRange) []*block.HashedRang
 }
 
 func (s *search) createSavepoint() {
-	rollBackPlan, batch, batchBytes, pointerCount := s.plan.CreateSavepoint(), s.batch, s.batchBytes, s.batchPointerCount
+	rollBackPlan, batch := s.plan.CreateSavepoint(), s.batch
+	batchBytes, blockCount, pointerCount := s.batchBytes, s.batchBlockCount, s.batchPointerCount
 	s.rollBack = func() {
 		rollBackPlan()
-		s.batch, s.batchBytes, s.batchPointerCount = batch, batchBytes, pointerCount
+		s.batch, s.batchBytes, s.batchBlockCount, s.batchPointerCount = batch, batchBytes, blockCount, pointerCount
 		for _, removed := range s.rootEntries {
 			removed.isStored, removed.search = false, searchState{}
 		}

@@ -88,6 +88,9 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)
 		s.journalBuffer = appendDescriptor(s.journalBuffer, active.number, &d)
 		s.appendedBytes += int64(d.length)
+		if d.branch != mainBranch {
+			s.appendedBytes += int64(d.count) * forkBlockCost
+		}
 		extended := active.apply(s.graph, &d, &s.hashes)
 		extended.chain.versions[committedLevel] = s.versions[committedLevel]
 		if !extended.isDirty {

@@ -108,7 +108,7 @@ type Store struct {
 	versions    [levelCount]Version
 	unsynced    syncWork
 	dueMetadata []metadataWork // oldest first
-	// appendedBytes and syncedBytes count log bytes since Open.
+	// appendedBytes and syncedBytes count log bytes, and forkBlockCost for each fork block, since Open.
 	appendedBytes, syncedBytes int64
 	changed                    chan struct{}
 	damage                     []uint32 // sorted segment numbers
@@ -234,7 +234,8 @@ func (s *Store) Changed() <-chan struct{} {
 	return s.changed
 }
 
-// UnsyncedBytes returns the size of the appended records that are not durable.
+// UnsyncedBytes returns the size of the appended records that are not durable, with the index entries of their fork
+// blocks.
 func (s *Store) UnsyncedBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

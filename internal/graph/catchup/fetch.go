@@ -259,7 +259,7 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	f.options.Host.RecordPack(received.verified.Ranges())
 	// A node stores whatever a sibling holds, because clients move between them with their cursors.
 	group, err := received.verified.CloseIfAdmitted(f.getLoopView(), func(group []*block.HashedRange) bool {
-		return source.neighbor.IsSibling() || f.options.Quotas.NewPlan().Add(group, nil)
+		return source.neighbor.IsSibling() || f.fitsOneBatch(group) && f.options.Quotas.NewPlan().Add(group, nil)
 	})
 	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) {
 		f.startResolution(source, received)
@@ -292,6 +292,15 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	}
 	f.grantCredit(source, credit)
 	return true
+}
+
+// fitsOneBatch reports whether a pack may be stored as one group. A resolution divides the others.
+func (f *Fetcher) fitsOneBatch(group []*block.HashedRange) bool {
+	blockCount := 0
+	for _, signed := range group {
+		blockCount += signed.Count
+	}
+	return blockCount <= pack.ComputeMaxBlockCount(f.options.Host.Roster().Settings().MaxGroupBytes)
 }
 
 // checkPackError closes the link if err is the source's fault, and reports whether err is nil.

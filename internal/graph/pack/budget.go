@@ -9,6 +9,10 @@ import (
 // fixed fields and three varints, less what an extension adds.
 const mergeSavingBytes = len(block.MemberID{}) + len(block.Hash{}) + len(block.Signature{}) + 3 - extensionBytes
 
+// ComputeMaxBlockCount returns how many blocks with records fill a group. Only empty blocks can exceed that, and the
+// store's memory for a group of forks follows its blocks. So a node forms no larger group or pack that it can divide.
+func ComputeMaxBlockCount(maxGroupBytes int) int { return maxGroupBytes / (1 + len(block.Hash{})) }
+
 // Budget selects, from the index alone, the groups that are likely to fill one
 // pack. Builders of consecutive selections can then run concurrently.
 type Budget struct {

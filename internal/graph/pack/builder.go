@@ -71,17 +71,23 @@ func (b *Builder) Release() {
 }
 
 // AppendNext appends the next pack to dst. The pack holds at least one group, ends
-// with the group that reaches targetBytes, and never exceeds MaxGroupBytes. At the
-// current end of the log it returns dst and io.EOF, and may be called again.
+// with the group that reaches targetBytes, and never exceeds MaxGroupBytes. Only a
+// single group exceeds ComputeMaxBlockCount. At the current end of the log it
+// returns dst and io.EOF, and may be called again.
 func (b *Builder) AppendNext(dst []byte, targetBytes int) ([]byte, error) {
 	b.ranges, b.starts, b.extensions, b.sizeBound = b.ranges[:0], b.starts[:0], b.extensions[:0], 0
 	clear(b.openMain)
 	clear(b.openForks)
+	remainingBlockCount := ComputeMaxBlockCount(b.settings.MaxGroupBytes)
 	for len(b.ranges) == 0 || len(b.starts)+len(b.extensions) < targetBytes {
 		group, err := b.scanner.Peek()
 		groupBytes := 0
 		for i := range group.Ranges {
 			groupBytes += group.Ranges[i].EncodedSize()
+			remainingBlockCount -= group.Ranges[i].Count
+		}
+		if len(b.ranges) > 0 && remainingBlockCount < 0 {
+			break
 		}
 		// A later pack has the room that addGroup needs to derive the pointers of a merged group.
 		if len(b.ranges) > 0 && len(group.Ranges) > 1 && b.sizeBound+2*groupBytes > b.settings.MaxGroupBytes {

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtool"
+	"github.com/salvora/blocklace/roster"
 )
 
 // drawForkedRanges returns ranges of a few branches of mostly minimal blocks. They often overlap.
@@ -128,5 +129,24 @@ func TestWaitingPackOfMinimalBlocksTakesLittleMemory(t *testing.T) {
 			t.Errorf("%s: %d bytes keep %d of memory, expected at most %d times as much", name, len(data), keptBytes, maxFactor)
 		}
 		runtime.KeepAlive([]any{verified, chain})
+	}
+}
+
+func TestPackHoldsNoMoreBlocksThanAGroupOfRecords(t *testing.T) {
+	const rangeCount, maxGroupBytes, maxBlockCount = 20, 33_000, 1000
+	chain, sender, receiver := network.Members[0].NewChain(), newNode(t), newNode(t)
+	for range rangeCount {
+		chain.AppendMinimal(250)
+		sender.appendGroup(chain.Publish())
+	}
+	packs := sender.buildPacks(nil, roster.Settings{MaxBlocksPerSignature: 256, MaxGroupBytes: maxGroupBytes}, 1<<20)
+	for _, data := range packs {
+		verified := must(receiver.verifyPack(data))
+		if err := receiver.commitPack(verified); err != nil || verified.BlockCount() != maxBlockCount {
+			t.Errorf("a pack has %d blocks and error %v, expected %d and none", verified.BlockCount(), err, maxBlockCount)
+		}
+	}
+	if head := receiver.Durable().Head(chain.Head().Creator); head != chain.Head() {
+		t.Errorf("the head is %s, expected %s", head, chain.Head())
 	}
 }
