@@ -101,3 +101,58 @@ func TestPastBeyondTheAllowancesBytesArrivesAsThoseRefill(t *testing.T) {
 		f.expectArrival(f.pointAtSource(testquota.Honest, fork.Head()), time.Minute)
 	}
 }
+
+// The honest member has relayed ranges that continue past the blocks that it references. While its next block waits, the
+// accomplice leaves one of those ranges every 5 minutes, which is sooner than the member earns a branch.
+func TestAccompliceCannotSpendTheCreditOfAWaitingMember(t *testing.T) {
+	const endCount, expectedDelay = 10, 8 * time.Minute
+	f := newFixture(t)
+	f.sourceIndex = testquota.Honest
+	honest, accomplice := f.NewChain(testquota.Honest), f.NewChain(testquota.Importer)
+	signPointer := func(chain, fork *testnetwork.Chain, target block.ID) *block.HashedRange {
+		signed := chain.Extend(1, target)
+		f.source.StorePack(fork.Publish(), signed)
+		return signed
+	}
+	var forks []*testnetwork.Chain
+	for index := range endCount {
+		fork := testquota.StartFork(f.offender, 1, index)
+		fork.Append()
+		f.expectResolution(true, signPointer(honest, fork, fork.IDAt(2)))
+		forks = append(forks, fork)
+	}
+	f.spendBranches(testquota.Honest, quota.MaxDirectBranchCount, 0)
+	last := testquota.StartFork(f.offender, 1, endCount)
+	waiting := signPointer(honest, last, last.Head())
+	var delay time.Duration
+	for ; !testnetwork.Must(f.resolvePack(waiting)); delay += time.Minute {
+		if delay%(5*time.Minute) == 4*time.Minute && len(forks) > 0 {
+			leaving := testquota.StartFork(forks[0], 2, 0)
+			f.expectResolution(true, signPointer(accomplice, leaving, leaving.Head()))
+			forks = forks[1:]
+		}
+		f.AdvanceTime(time.Minute)
+	}
+	if count := f.GetUsage(testquota.Importer).SponsoredBranchCount; delay != expectedDelay || count != 1 {
+		t.Errorf("the block has arrived after %v, and the accomplice has paid for %d branches; expected %v and 1",
+			delay, count, expectedDelay)
+	}
+}
+
+// The relay has passed on another sponsor's past. A third member then leaves the last of its ranges.
+// The first range is on the main branch and the last is not left yet, so two ends do not count.
+func TestRelayPaysForAnotherMembersBranchOnlyWithinItsLimit(t *testing.T) {
+	const maxRelayedCount = quota.MaxSponsoredBranchCount - quota.MaxDirectBranchCount
+	for endCount, expected := range map[int]uint64{maxRelayedCount + 1: 0, maxRelayedCount + 2: 1} {
+		f := newFixture(t)
+		f.extendWithForkedEnds(endCount)
+		reference := f.pointAtSource(testquota.Honest, f.offender.Head())
+		f.expectResolution(true, f.pointAtSource(f.sourceIndex, reference.LastID()))
+		last := f.offender.Append().Sequence
+		f.source.StorePack(f.offender.SignRange(last, last))
+		f.expectResolution(true, f.pointAtSource(testquota.Importer, f.offender.Head()))
+		if count := f.GetUsage(testquota.Importer).SponsoredBranchCount; count != expected {
+			t.Errorf("after %d ends the third member has paid for %d branches, expected %d", endCount, count, expected)
+		}
+	}
+}

@@ -221,7 +221,7 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	if payer != nil {
 		p.updateEntry(payer.id, func(payment *planEntry) { payment.allowanceBytes += cost })
 	}
-	if isNewBranch && leftEnd != nil {
+	if isNewBranch && leftEnd != nil && p.isChargedToRelay(leftEnd, sponsorship) {
 		p.updateEntry(leftEnd.relay, leftEnd.chargeBranch)
 	} else if isNewBranch && branchPayer != nil {
 		p.updateEntry(branchPayer.id, func(payment *planEntry) {

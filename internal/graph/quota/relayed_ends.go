@@ -57,6 +57,20 @@ func (e *relayedEnd) compare(signed *block.HashedRange) (isContinued, isExtended
 	return isShared(max(e.first, signed.First-1)), isShared(e.first + uint64(len(e.hashes)) - 1)
 }
 
+// isChargedToRelay reports whether the relay of end pays for a branch that leaves it. Beyond its limit it pays only for
+// the past of its own blocks, or another member could spend the credit for which those wait.
+func (p *Plan) isChargedToRelay(end *relayedEnd, sponsorship Sponsorship) bool {
+	relay, planned := p.ledger.members[end.relay], p.entries[end.relay]
+	switch {
+	case end.isExempt || slices.Contains(sponsorship.Sponsors, end.relay):
+		return true
+	case end.isSponsoredByRelay:
+		return relay.branchCounts.Direct+planned.branchCounts.Direct < relay.maxBranchCounts.Direct
+	default:
+		return relay.countRelayedBranches()+planned.relayedBranchCount < relay.maxRelayedCount
+	}
+}
+
 // chargeBranch debits the branch that has left the range to the relay's entry.
 func (e *relayedEnd) chargeBranch(payment *planEntry) {
 	switch {
