@@ -223,6 +223,7 @@ func (n *node) start() {
 		Space: &n.budget, GetHistory: n.own.history.Load,
 		AreBlocksLost: func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})
+	n.tracker.catchUpTimeout = time.Minute // A test that expects errNotCaughtUp restores maxLag.
 }
 
 func (n *node) stop() {

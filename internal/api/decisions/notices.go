@@ -144,7 +144,8 @@ func (w *Stream) waitForNotices(ctx context.Context) error {
 	if expected.count == 0 || !readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	for deadline := time.Now().Add(maxLag); time.Now().Before(deadline); ctxtime.Sleep(ctx, stepInterval) {
+	deadline := time.Now().Add(s.tracker.catchUpTimeout)
+	for ; time.Now().Before(deadline); ctxtime.Sleep(ctx, stepInterval) {
 		var found noticeSet
 		completedCount := s.sweeps.getCompletedCount()
 		err := s.database.read(w.generation, func(stored tables) error {

@@ -94,6 +94,7 @@ func TestSiblingThatHasYetToFindAnErasureRepeatsNoDecision(t *testing.T) {
 	_, cursor := first.readChanges("", 100)
 	w.eraseWithoutBlock(erased, first)
 	cursor = first.expectNotices(cursor, Erased, erased)
+	second.tracker.catchUpTimeout = maxLag
 	if changes, _, err := second.tryReadChanges(cursor, 100); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("a node without a pass of its search returns %+v and %v, expected unavailable", changes, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/internal/base/diskspace"
 )
@@ -20,6 +21,7 @@ func TestRebuildLeavesHalfOfTheReserveAndResumes(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(n.directory, "decisions")))
 	n.budget.SetMeasurement(diskspace.Measurement{AvailableBytes: reserveBytes, ReserveBytes: reserveBytes, IsLow: true})
 	n.start()
+	n.tracker.catchUpTimeout = maxLag
 	n.waitUntil("the first step has taken its space", func() bool {
 		_, err := n.tracker.catchUp(t.Context())
 		return err == nil || !n.budget.HasRoom(diskspace.Indexes, reserveBytes/4)
@@ -34,6 +36,7 @@ func TestRebuildLeavesHalfOfTheReserveAndResumes(t *testing.T) {
 	n.waitUntil("the node is ready for other calls", func() bool { return n.DescribeWait() == "" })
 
 	n.budget.SetMeasurement(diskspace.Measurement{AvailableBytes: 1 << 30, ReserveBytes: reserveBytes})
+	n.tracker.catchUpTimeout = time.Minute
 	n.waitForTracker()
 	if changes, _ := n.readChanges("", 2*decisionCount); len(changes) != decisionCount {
 		t.Errorf("the rebuilt states give %d changes, expected %d", len(changes), decisionCount)

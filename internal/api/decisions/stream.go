@@ -158,7 +158,7 @@ func (w *Stream) Wait(ctx context.Context) error {
 	select {
 	case <-w.advanced:
 		return nil
-	case <-time.After(idleInterval + maxLag):
+	case <-time.After(idleInterval + w.service.tracker.catchUpTimeout):
 		return errNotCaughtUp
 	case <-ctx.Done():
 		return ctx.Err()

@@ -48,6 +48,8 @@ type tracker struct {
 	*updater
 	store  *blockstore.Store
 	logger *slog.Logger
+	// catchUpTimeout is maxLag, except in tests, whose results must not depend on the machine's speed.
+	catchUpTimeout time.Duration
 
 	result atomic.Pointer[stepResult]
 	// followerCount counts the streams and calls that wait for steps, and requestCount the calls of catchUp so far.
@@ -67,7 +69,7 @@ type tracker struct {
 func newTracker(service *Service, options Options) *tracker {
 	t := &tracker{
 		updater: &updater{Service: service, matcher: options.Matcher},
-		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1),
+		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1), catchUpTimeout: maxLag,
 	}
 	t.result.Store(&stepResult{advanced: make(chan struct{})})
 	t.isRebuilding.Store(true)
@@ -118,7 +120,7 @@ func (t *tracker) wake() {
 // catchUp waits until the stored states reflect the node's blocks, and every acknowledged append and erasure.
 func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
 	defer t.follow()()
-	requestCount, timeout := t.requestCount.Add(1), time.After(maxLag)
+	requestCount, timeout := t.requestCount.Add(1), time.After(t.catchUpTimeout)
 	t.wake()
 	for {
 		result := t.result.Load()

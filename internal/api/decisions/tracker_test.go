@@ -67,6 +67,7 @@ func TestListIsServedDuringARebuild(t *testing.T) {
 		return nil
 	})
 	n.start()
+	n.tracker.catchUpTimeout = maxLag
 	if listed := n.list(false); len(listed) != 1 {
 		t.Errorf("%d decisions are listed, expected 1", len(listed))
 	}
