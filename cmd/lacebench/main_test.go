@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/verdict"
 )
 
@@ -148,7 +150,17 @@ func TestSimulatedMembersCreateAndRelay(t *testing.T) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	checks := runForReport(t, 0, "run", path).Checks
+	output, _ := newCommand(t, "run", path, "--json").Output()
+	report := verdict.Report{Findings: &result.Findings{}}
+	err := json.Unmarshal(output, &report)
+	// Only the speed of the machine decides whether the simulated members keep their schedule.
+	isUnexpected := func(reason string) bool { return !strings.Contains(reason, "behind their schedule") }
+	isExceeded := func(limit verdict.LimitOutcome) bool { return !limit.Holds }
+	if err != nil || len(report.Violations) > 0 || slices.ContainsFunc(report.Invalid, isUnexpected) ||
+		len(report.Limits) != 4 || slices.ContainsFunc(report.Limits, isExceeded) {
+		t.Fatalf("expected no violation and four limits that hold; decoding error %v; report:\n%s", err, output)
+	}
+	checks := report.Checks
 	if checks.Simulated < 400 || checks.Acknowledged == 0 || !checks.HasConverged {
 		t.Errorf("the checks cover %+v, expected about 490 simulated appends, real ones, and equal frontiers", checks)
 	}

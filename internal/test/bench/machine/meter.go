@@ -53,8 +53,9 @@ func (m *meter) updateCounters(ctx context.Context) (isCurrent bool) {
 	}
 	current, err := m.node.ReadCounters(ctx)
 	if err != nil {
-		// A node that has just restarted has received nothing yet.
-		return state.StartCount > 1
+		// A node that has just restarted has received nothing yet, and a fault can end the process during the reading.
+		state = m.node.GetProcessState()
+		return state.StartCount > 1 || !state.IsRunning
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -93,7 +93,7 @@ func exitOnError(err error) {
 func cutPowerOnSignal(fileSystem *powerloss.FS, signals <-chan os.Signal) {
 	<-signals
 	fileSystem.StallSyncs()
-	time.Sleep(syncStallDuration)
+	sleepInSteps(context.Background(), syncStallDuration)
 	changeCount, err := fileSystem.CutPower()
 	exitOnError(err)
 	slog.Info("lost power", "discarded_change_count", changeCount)
@@ -156,6 +156,7 @@ func (a *attacker) wrapMeshHandler(opened *core.Core, loop eventloop.Loop) netwo
 }
 
 func (a *attacker) followPlan(ctx context.Context, path string) error {
+	startedAt := time.Now()
 	data, err := os.ReadFile(path)
 	for errors.Is(err, fs.ErrNotExist) || a.current.Load() == nil {
 		if !ctxtime.Sleep(ctx, planPollInterval) {
@@ -181,13 +182,23 @@ func (a *attacker) followPlan(ctx context.Context, path string) error {
 		go func() {
 			if fault.Action.ExtendsOwnChain() && clock.SleepUntil(ctx, (fault.At-workload.ChainHandoverTime/2).Duration()) {
 				a.stopSequencer(ctx)
+				sleepInSteps(ctx, workload.ChainHandoverTime.Duration()/2)
 			}
-			if clock.SleepUntil(ctx, fault.At.Duration()) && clock.Now() <= fault.End().Duration()+planPollInterval {
+			// A stall delays an attack. Only a process that has started after its end omits it.
+			if clock.SleepUntil(ctx, fault.At.Duration()) && startedAt.Sub(plan.Run.Start) <= fault.End().Duration() {
 				a.attack(ctx, &fault, &plan, &withholdCount)
 			}
 		}()
 	}
 	return nil
+}
+
+// sleepInSteps counts a stall of the machine as one step of duration, so that other processes get the rest of it.
+func sleepInSteps(ctx context.Context, duration time.Duration) {
+	const stepCount = 10
+	for range stepCount {
+		ctxtime.Sleep(ctx, duration/stepCount)
+	}
 }
 
 // stopSequencer blocks the sequencer's loop, in the callback of a read, until ctx ends. Any further block of the
