@@ -227,7 +227,10 @@ func TestBlockedResponseEndsItsConnectionOnlyForAWriteOrAStop(t *testing.T) {
 			if test.isStopping {
 				controller.Close()
 			} else {
-				time.Sleep(6 * time.Second) // beyond the timeout of a response's end
+				// This exceeds the timeout of a response's end by a second, of which a stall takes only one step.
+				for range 60 {
+					time.Sleep(100 * time.Millisecond)
+				}
 			}
 			<-ended
 			_, err = io.Copy(io.Discard, response.Body)

@@ -244,7 +244,7 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 	)
 	server := testnetwork.Must(New(Options{
 		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
-		Self: network.Peer{Member: f.network.Members[0].ID}, Directory: t.TempDir(),
+		Self: network.Peer{Member: f.network.Members[0].ID}, FS: simdisk.New(0).FS(), Directory: "api",
 	}))
 	f.server, f.closeServer = server, sync.OnceValue(server.Close)
 	f.listener = httptest.NewUnstartedServer(server)
