@@ -58,9 +58,9 @@ func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
 		number, loadedAt := s.archivedThrough+1, s.rewrites.count.Load()
 		s.rebuildMu.Unlock()
 		s.mu.RLock()
-		activeNumber, isHeld := s.recent[len(s.recent)-1].number, mode == archiveAfterHolds && s.isHeld(number)
+		isHeld := mode == archiveAfterHolds && s.isHeld(number)
 		s.mu.RUnlock()
-		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) ||
+		if !s.belongsInArchive(number) ||
 			s.files.hasLocalLog(number) && (isHeld || mode == archiveIfAbsent && s.files.mayBeArchived(number)) {
 			break
 		}
@@ -73,6 +73,33 @@ func (s *Store) archiveNext(mode archiveMode) (hasCopied bool, err error) {
 	}
 	s.archiveFailure.Store(&err)
 	return hasCopied, err
+}
+
+// belongsInArchive reports whether a segment is sealed, and beyond Options.LocalBytes.
+func (s *Store) belongsInArchive(number uint32) bool {
+	s.mu.RLock()
+	activeNumber := s.recent[len(s.recent)-1].number
+	s.mu.RUnlock()
+	return s.files.archiveDirectory != "" && int64(number) < int64(activeNumber)-s.localBytes/s.segmentBytes &&
+		s.isSealed(number)
+}
+
+// IsRepairAheadOfArchive reports that the next Repair would add a log to the local directory, while an earlier one
+// there still awaits its move to the archive.
+func (s *Store) IsRepairAheadOfArchive() bool {
+	damage := s.Damage()
+	if len(damage) == 0 || s.files.hasLocalLog(damage[0]) {
+		return false
+	}
+	s.rebuildMu.Lock()
+	number := s.archivedThrough + 1
+	s.rebuildMu.Unlock()
+	for ; number < damage[0] && s.belongsInArchive(number); number++ {
+		if s.files.hasLocalLog(number) {
+			return true
+		}
+	}
+	return false
 }
 
 // ArchiveErr returns why the latest call of Archive or Unpack could not use the archive, or nil.

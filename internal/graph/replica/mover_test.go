@@ -2,6 +2,7 @@ package replica
 
 import (
 	"flag"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +11,60 @@ import (
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
+
+func countLocalLogs(n *node) (count int) {
+	for _, path := range n.disk.ListFiles() {
+		if strings.HasSuffix(path, ".log") && !strings.Contains(path, "archive") {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRepairOfALostArchiveWaitsForItWhileTheDiskIsNearlyFull(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	n, isArchiveBehind := m.getNode(0, 0), false
+	n.editStore = func(options *blockstore.Options) {
+		options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10
+		options.FS = hookfs.Wrap(options.FS, func(operation hookfs.Operation, path string) error {
+			if isArchiveBehind && operation == hookfs.Write && strings.HasPrefix(path, "archive/") {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		})
+	}
+	m.cutPower(n)
+	m.start(n)
+	for range 40 {
+		m.publish(1, 200)
+		m.RunFor(50 * time.Millisecond)
+	}
+	m.RunFor(3 * scrubInterval)
+	testnetwork.Must(0, durable.SyncDirectory(n.disk.FS(), "graph")) // No moved log returns.
+	m.cutPower(n)
+	testnetwork.Must(0, n.disk.FS().RemoveAll("archive"))
+	testnetwork.Must(0, n.disk.FS().MkdirAll("archive", 0o700))
+	isArchiveBehind = true
+	m.start(n)
+	n.restorer.space = &diskspace.Budget{}
+	n.restorer.space.SetMeasurement(diskspace.Measurement{AvailableBytes: blockstore.DefaultSegmentBytes})
+	if count := len(n.store.Damage()); count < 10 {
+		t.Fatalf("%d segments are lost, expected at least 10", count)
+	}
+
+	m.RunFor(3 * scrubInterval)
+	if count := countLocalLogs(n); count > 2 {
+		t.Errorf("%d logs are on the nearly full disk, expected the active one and one repaired one", count)
+	}
+	isArchiveBehind = false
+	m.RunFor(6 * scrubInterval)
+	if damage, count := n.store.Damage(), countLocalLogs(n); len(damage) > 0 || count != 1 {
+		t.Errorf("segments %v are still damaged and %d logs are local, expected none and 1", damage, count)
+	}
+}
 
 func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
 	m := newMesh(t, 3, 1)
@@ -33,14 +86,6 @@ func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
 	}
 	m.expectExposed(time.Second, []*node{short, roomy}, m.chains[1].Head())
 	m.RunFor(2 * heartbeatInterval)
-	countLocalLogs := func(n *node) (count int) {
-		for _, path := range n.disk.ListFiles() {
-			if strings.HasSuffix(path, ".log") && !strings.Contains(path, "archive") {
-				count++
-			}
-		}
-		return count
-	}
 	if shortCount, roomyCount := countLocalLogs(short), countLocalLogs(roomy); shortCount > 1 || roomyCount < 10 {
 		t.Errorf("%d logs are on the nearly full disk and %d on the other, expected at most 1 and at least 10",
 			shortCount, roomyCount)

@@ -243,8 +243,11 @@ func (r *restorer) startRepair() {
 	// Intact records and a neighbor's merged ranges can together form a group that is too large.
 	members, usesIntactRecords := r.registry.State().Roster, r.mismatchCount%2 == 0
 	var started *blockstore.Repair
+	mustFreeSpace := r.mustFreeSpace()
 	r.runRepairJob(func() (err error) {
-		started, err = r.store.StartRepair(members, usesIntactRecords)
+		if !mustFreeSpace || !r.store.IsRepairAheadOfArchive() {
+			started, err = r.store.StartRepair(members, usesIntactRecords)
+		}
 		return err
 	}, func() {
 		r.repair, r.source, r.stalledCount = started, nil, 0
