@@ -206,7 +206,7 @@ func (u *unaryCall) Receive(response any) error {
 		if err == nil {
 			return nil
 		}
-		if time.Now().Before(u.deadline) && time.Since(start) > defaultRetryTimeout {
+		if time.Now().Before(u.deadline) && time.Since(start) > lacev1.HeartbeatInterval {
 			retry.failureCount = 0 // a node served the wait for a long time, so this is a new outage
 		}
 		if err := retry.advance(u.ctx, err); err != nil {

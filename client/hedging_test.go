@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -208,5 +209,30 @@ func TestHedgedReadBlamesNoNodeForAnothersFailure(t *testing.T) {
 	_ = call.Send(&lacev1.GetBlockRequest{Id: "0:1", Wait: durationpb.New(time.Second)})
 	if err := call.callHedged(0, &lacev1.GetBlockResponse{}); !strings.Contains(fmt.Sprint(err), "a sibling holds more") {
 		t.Errorf("the error is %v, expected that of node 0", err)
+	}
+}
+
+// restartingNode ends the first two waits of its cluster at once, and the third after it has served it for some seconds.
+type restartingNode struct {
+	*fakeNode
+	attemptCount *atomic.Int64
+}
+
+func (n restartingNode) GetBlock(context.Context, *lacev1.GetBlockRequest) (*lacev1.GetBlockResponse, error) {
+	switch count := n.attemptCount.Add(1); {
+	case count == 3:
+		time.Sleep(lacev1.HeartbeatInterval + time.Millisecond)
+	case count > 3:
+		return &lacev1.GetBlockResponse{}, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, "node is stopping")
+}
+
+func TestWaitThatANodeHasServedOutlastsTheRetryTimeout(t *testing.T) {
+	attemptCount := new(atomic.Int64)
+	cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler { return restartingNode{n, attemptCount} })
+	api := cluster.newClient(t, Options{FailoverTimeout: time.Minute, RetryTimeout: time.Second, DisableHedging: true})
+	if _, err := api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Wait: durationpb.New(lacev1.MaxWait)}); err != nil {
+		t.Error(err)
 	}
 }
