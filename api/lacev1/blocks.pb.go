@@ -477,7 +477,7 @@ func (x *GetBlockResponse) GetAttestation() *Attestation {
 // Filter selects the blocks that meet all of its conditions.
 type Filter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Member IDs or names. Empty selects all.
+	// Member IDs or names. A name selects every member that has it. Empty selects all.
 	Creators []string `protobuf:"bytes,1,rep,name=creators,proto3" json:"creators,omitempty"`
 	// Inclusive bounds; 0 is unbounded. They need exactly one creator.
 	FirstSequence uint64 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`

@@ -1504,7 +1504,7 @@ type DecisionFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects all.
 	States []DecisionState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=lace.v1.DecisionState" json:"states,omitempty"`
-	// A member that is the proposer or one of the rule's parties.
+	// A member that is the proposer or one of the rule's parties. A name selects every member that has it.
 	Party string `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
 	// Selects the decisions that are overdue. A deadline that passes is no change.
 	Overdue       bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -83,12 +84,18 @@ func (s *decisionService) GetDecision(
 	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
 }
 
+// decisionFilter is the filter of one list or watch.
+type decisionFilter struct {
+	decisions.ListRequest
+	party *memberFilter
+}
+
 // parseDecisionFilter also logs the access, since a list and a watch return rules and verdicts.
 func (s *decisionService) parseDecisionFilter(
 	ctx context.Context,
 	request *lacev1.DecisionFilter,
-) (*decisions.ListRequest, error) {
-	filter := &decisions.ListRequest{}
+) (_ *decisionFilter, err error) {
+	filter := &decisionFilter{}
 	if request.GetOverdue() {
 		filter.OverdueAt = time.Now()
 	}
@@ -98,13 +105,14 @@ func (s *decisionService) parseDecisionFilter(
 		}
 		filter.States = append(filter.States, decision.State(state))
 	}
+	var texts []string
 	if request.GetParty() != "" {
-		party, err := s.resolveMember("filter.party", request.GetParty())
-		if err != nil {
-			return nil, err
-		}
-		filter.Party = party
+		texts = []string{request.GetParty()}
 	}
+	if filter.party, err = s.newMemberFilter("filter.party", texts); err != nil {
+		return nil, err
+	}
+	filter.Parties = filter.party.members
 	return filter, s.logAccess(ctx, "list_decisions", "")
 }
 
@@ -142,7 +150,7 @@ func (s *decisionService) ListDecisions(
 	filter.StartSequence, filter.IsNewestFirst = start.sequence, request.GetNewestFirst()
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
-		next, response.HasMore, err = s.decisions.List(ctx, *filter, limit, func(listed *decisions.Decision) bool {
+		next, response.HasMore, err = s.decisions.List(ctx, filter.ListRequest, limit, func(listed *decisions.Decision) bool {
 			described := members.describeDecision(listed)
 			if len(response.GetDecisions()) == limit || !budget.admit(described) {
 				return false
@@ -154,6 +162,9 @@ func (s *decisionService) ListDecisions(
 	})
 	if err != nil {
 		return nil, err
+	}
+	if filter.party.addMembers(s.Replica.Roster()) {
+		return nil, errFilterOutdated
 	}
 	if response.Cursor, err = s.advanceListCursor(ctx, start, next); err != nil {
 		return nil, err
@@ -227,7 +238,7 @@ func (s *decisionService) awaitCursorHolder(ctx context.Context) error {
 func (s *decisionService) readChanges(
 	ctx context.Context,
 	changes *decisions.Stream,
-	filter *decisions.ListRequest,
+	filter *decisionFilter,
 ) (response *lacev1.WatchDecisionsResponse, shown []block.ID, hasMore bool, err error) {
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, nil, false, err
@@ -237,10 +248,14 @@ func (s *decisionService) readChanges(
 	if !filter.OverdueAt.IsZero() {
 		filter.OverdueAt = describer.now
 	}
+	filter.party.addMembers(describer.roster)
+	filter.Parties = filter.party.members
+	hasSkippedUnknownMember := false
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
 		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
 			if change.Decision.Proposal != nil && !filter.Selects(&change.Decision) {
+				hasSkippedUnknownMember = hasSkippedUnknownMember || describer.hasUnknownMember(change.Decision.Proposal)
 				return true
 			}
 			described := describer.describeChange(change)
@@ -252,5 +267,21 @@ func (s *decisionService) readChanges(
 		})
 		return budget.usedBytes, err
 	})
+	// An own record can reach this node before the admission of a member that it names.
+	if err == nil && hasSkippedUnknownMember {
+		err = s.awaitRosterForNames(ctx, filter.party.texts)
+	}
+	if err == nil && filter.party.addMembers(s.Replica.Roster()) {
+		err = errFilterOutdated
+	}
 	return response, shown, hasMore, err
+}
+
+// hasUnknownMember reports whether the roster lacks the proposer or a party of proposal.
+func (s standing) hasUnknownMember(proposal *decision.Proposal) bool {
+	isUnknown := func(id block.MemberID) bool {
+		_, isKnown := s.roster.Member(id)
+		return !isKnown
+	}
+	return isUnknown(proposal.ID.Creator) || proposal.Rule != nil && slices.ContainsFunc(proposal.Rule.Parties, isUnknown)
 }

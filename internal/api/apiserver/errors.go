@@ -38,6 +38,7 @@ var errorCodes = []struct {
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
 	{blockstore.ErrArchiveUnavailable, connect.CodeUnavailable},
 	{feed.ErrForeignCursor, connect.CodeUnavailable},
+	{errFilterOutdated, connect.CodeUnavailable},
 	{refindex.ErrBehind, connect.CodeUnavailable},
 	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},
 	{roster.ErrVotesPending, connect.CodeUnavailable},

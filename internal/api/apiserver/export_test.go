@@ -32,6 +32,10 @@ import (
 const fakePageRecords = 4
 
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
+	if proposals := s.proposals.Load(); proposals != nil {
+		done(selectRecords(*proposals, filter), nil)
+		return
+	}
 	if read := s.readSelected.Load(); read != nil && len(filter.Sequences) > 0 {
 		(*read)(filter, done)
 		return

@@ -167,6 +167,8 @@ type fakeSequencer struct {
 	beforeDecisionRead atomic.Pointer[func()]
 	// readSelected, unless it is nil, serves the reads of listed sequences.
 	readSelected atomic.Pointer[func(sequencer.RecordFilter, func(sequencer.RecordPage, error))]
+	// proposals, unless it is nil, replaces records with a chain that keeps decisions.
+	proposals atomic.Pointer[[]sequencer.Content]
 	// listError fails every page but the first.
 	listError error
 	// readError fails ReadContent and ReadHead.

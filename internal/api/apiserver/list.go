@@ -77,21 +77,24 @@ func (s *blockService) listBlocks(
 	if err != nil {
 		return nil, err
 	}
-	selected, err := s.parseScope(request.GetFilter())
+	creators, err := s.parseCreators(request.GetFilter())
 	if err != nil {
 		return nil, err
 	}
-	staleness := s.awaitSiblingFrontier(ctx, selected)
+	staleness := s.awaitSiblingFrontier(ctx, s.getFilterScope(request.GetFilter(), creators))
+	if creators.addMembers(s.Replica.Roster()) { // The barrier has brought an admission, but not that member's blocks.
+		staleness = s.awaitSiblingFrontier(ctx, s.getFilterScope(request.GetFilter(), creators))
+	}
 	if info, _ := connect.CallInfoForServerContext(ctx); staleness != nil &&
 		info.RequestHeader().Get(lacev1.AcceptStaleMarksHeader) != "true" {
 		if err := s.awaitCurrentMarks(ctx); err != nil {
 			return nil, err
 		}
 	}
-	response, confirmedCount, err := s.readPage(ctx, request, cursor, limit, staleness)
+	response, confirmedCount, err := s.readPage(ctx, request, creators, cursor, limit, staleness)
 	if confirmedCount > 0 {
 		admission.GetCall(ctx).ReleaseResponses()
-		response, _, err = s.readPage(ctx, request, cursor, confirmedCount, staleness)
+		response, _, err = s.readPage(ctx, request, creators, cursor, confirmedCount, staleness)
 	}
 	return response, err
 }
@@ -101,11 +104,12 @@ func (s *blockService) listBlocks(
 func (s *blockService) readPage(
 	ctx context.Context,
 	request *lacev1.ListBlocksRequest,
+	creators *memberFilter,
 	cursor feed.Cursor,
 	limit int,
 	staleness error,
 ) (_ *lacev1.ListBlocksResponse, confirmedCount int, _ error) {
-	source, err := s.newPager(ctx, request.GetFilter(), cursor)
+	source, err := s.newPager(ctx, request.GetFilter(), creators, cursor)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -135,19 +139,25 @@ func (s *blockService) readPage(
 	if err != nil {
 		return nil, 0, err
 	}
+	if creators.addMembers(s.Replica.Roster()) {
+		return nil, 0, errFilterOutdated
+	}
 	if err := s.awaitSecondHolder(ctx, shown...); err != nil {
 		return nil, s.countConfirmedBlocks(next), err
 	}
 	return response, 0, nil
 }
 
-// parseScope returns the creators whose blocks filter can select.
-func (s *blockService) parseScope(filter *lacev1.Filter) (scope, error) {
+func (s *blockService) parseCreators(filter *lacev1.Filter) (*memberFilter, error) {
+	return s.newMemberFilter("filter.creators", filter.GetCreators())
+}
+
+// getFilterScope returns the creators whose blocks filter can select.
+func (s *blockService) getFilterScope(filter *lacev1.Filter, creators *memberFilter) scope {
 	if selectsRecords(filter) {
-		return newScope(s.Self.Member), nil
+		return newScope(s.Self.Member)
 	}
-	creators, err := s.resolveMembers("filter.creators", filter.GetCreators())
-	return newScope(creators...), err
+	return newScope(creators.members...)
 }
 
 func selectSource(filter *lacev1.Filter) admission.Source {
@@ -169,13 +179,14 @@ func parsePageSize(limit uint32) (int, error) {
 	return cmp.Or(int(limit), lacev1.DefaultPageSize), lacev1.CheckLimit("limit", int(limit), lacev1.MaxPageSize)
 }
 
-func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {
-	creators, err := s.resolveMembers("filter.creators", request.GetCreators())
-	if err != nil {
-		return nil, err
-	}
+func (s *blockService) newPager(
+	ctx context.Context,
+	request *lacev1.Filter,
+	creators *memberFilter,
+	cursor feed.Cursor,
+) (pager, error) {
 	filter := feed.Filter{
-		Creators:      creators,
+		Creators:      creators.members,
 		FirstSequence: request.GetFirstSequence(),
 		LastSequence:  request.GetLastSequence(),
 	}
@@ -196,8 +207,8 @@ func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cur
 	if selectsRecords(request) {
 		return s.newRecordPager(ctx, request, filter, cursor.Heads)
 	}
-	if len(creators) != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {
-		return nil, newInvalidArgument("a sequence interval needs exactly one of filter.creators, not %d", len(creators))
+	if count := len(creators.texts); count != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {
+		return nil, newInvalidArgument("a sequence interval needs exactly one of filter.creators, not %d", count)
 	}
 	return headerPager{feed.NewReader(s.view, s.references, cursor, filter), cursor.RepeatedCreators}, nil
 }

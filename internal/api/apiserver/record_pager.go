@@ -36,7 +36,10 @@ func (s *blockService) newRecordPager(
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(filter.Creators, func(creator block.MemberID) bool { return creator != s.Self.Member }) {
+	isOtherMember := func(text string) bool {
+		return !slices.Contains(s.Replica.Roster().FindMemberIDs(text), s.Self.Member)
+	}
+	if slices.ContainsFunc(request.GetCreators(), isOtherMember) {
 		return nil, newInvalidArgument(
 			"kind and time are private to each creator, so filter.creators may name only %s",
 			s.Self.Member,

@@ -24,8 +24,9 @@ const (
 // watch is the state of one WatchBlocks call.
 type watch struct {
 	*blockService
-	request *lacev1.WatchBlocksRequest
-	source  pager
+	request  *lacev1.WatchBlocksRequest
+	creators *memberFilter
+	source   pager
 	// announced has the offenders whose proofs were sent.
 	announced map[block.MemberID]bool
 	heartbeat
@@ -61,15 +62,18 @@ func (w *watch) sendBlocks(ctx context.Context, text string, stream lacev1.LaceS
 	if err != nil {
 		return err
 	}
+	if w.creators, err = s.parseCreators(request.GetFilter()); err != nil {
+		return err
+	}
 	if text == "" && request.GetFromNow() {
-		if cursor, err = s.findCurrentCursor(ctx, request.GetFilter()); err != nil {
+		if cursor, err = s.findCurrentCursor(ctx, s.getFilterScope(request.GetFilter(), w.creators)); err != nil {
 			return err
 		}
-	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
+	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !w.hasBacklog(ctx, cursor) {
 		return err
 	}
 	w.start, w.confirmedCount = cursor, 0
-	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
+	if w.source, err = s.newPager(ctx, request.GetFilter(), w.creators, cursor); err != nil {
 		return err
 	}
 	call := admission.GetCall(ctx)
@@ -104,12 +108,8 @@ func (w *watch) sendBlocks(ctx context.Context, text string, stream lacev1.LaceS
 }
 
 // findCurrentCursor returns the cursor that follows all selected blocks that the organization has shown.
-func (s *blockService) findCurrentCursor(ctx context.Context, filter *lacev1.Filter) (feed.Cursor, error) {
-	selected, err := s.parseScope(filter)
-	if err == nil {
-		err = s.awaitSiblingFrontier(ctx, selected)
-	}
-	if err != nil {
+func (s *blockService) findCurrentCursor(ctx context.Context, selected scope) (feed.Cursor, error) {
+	if err := s.awaitSiblingFrontier(ctx, selected); err != nil {
 		return feed.Cursor{}, err
 	}
 	frontier, cursor, err := feed.GetEndCursor(s.view)
@@ -129,7 +129,7 @@ func (w *watch) sendResponse(
 	if err := w.awaitSecondHolder(ctx, w.page.listShown(w.end)...); err != nil {
 		if w.confirmedCount = w.countConfirmedBlocks(w.page); w.confirmedCount > 0 {
 			w.hasMore = true
-			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.start)
+			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.creators, w.start)
 		}
 		return err
 	}
@@ -142,9 +142,10 @@ func (w *watch) sendResponse(
 	return stream.Send(response)
 }
 
-// hasBacklog reports whether filter may select a stored block after cursor.
-func (s *blockService) hasBacklog(ctx context.Context, filter *lacev1.Filter, cursor feed.Cursor) (hasMore bool) {
-	source, err := s.newPager(ctx, filter, cursor)
+// hasBacklog reports whether the filter may select a stored block after cursor.
+func (w *watch) hasBacklog(ctx context.Context, cursor feed.Cursor) (hasMore bool) {
+	s, filter := w.blockService, w.request.GetFilter()
+	source, err := s.newPager(ctx, filter, w.creators, cursor)
 	if err != nil {
 		return false
 	}
@@ -178,6 +179,12 @@ func (w *watch) fillResponse(
 		next := w.newPage(cmp.Or(w.confirmedCount, lacev1.MaxPageSize), capacityBytes, w.request.GetIncludeAttestations())
 		w.page = next
 		if w.hasMore, err = w.source.fillPage(ctx, next); err != nil {
+			return 0, err
+		}
+		if w.creators.addMembers(w.Replica.Roster()) {
+			// The pager may have skipped the new member's blocks since the last response.
+			w.hasMore = true
+			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.creators, w.start)
 			return 0, err
 		}
 		if response.Blocks, response.Attestations, err = w.describePage(ctx, next, response); err != nil {

@@ -273,9 +273,9 @@ func TestListFiltersInBothOrders(t *testing.T) {
 	for expectedCount, request := range map[int]ListRequest{
 		36: {},
 		24: {States: []decision.State{decision.Cancelled, decision.Pending}},
-		18: {Party: n.Members[1].ID},
+		18: {Parties: []block.MemberID{n.Members[1].ID}},
 		8:  {OverdueAt: now},
-		2:  {OverdueAt: now, Party: n.Members[2].ID, States: []decision.State{decision.Approved}},
+		2:  {OverdueAt: now, Parties: []block.MemberID{n.Members[2].ID}, States: []decision.State{decision.Approved}},
 		0:  {States: []decision.State{decision.Disputed}},
 	} {
 		oldestFirst := n.listSelected(request)

@@ -12,8 +12,8 @@ import (
 // ListRequest selects the decisions of one page. Zero fields select all.
 type ListRequest struct {
 	States []decision.State
-	// Party is the proposer or one of the rule's parties.
-	Party block.MemberID
+	// Parties selects the decisions that have any of them as the proposer or as one of the rule's parties.
+	Parties []block.MemberID
 	// OverdueAt selects the decisions that are not closed and have an earlier deadline.
 	OverdueAt     time.Time
 	IsNewestFirst bool
@@ -36,8 +36,11 @@ func (r *ListRequest) selectFirst(sequences []uint64, limit int) []uint64 {
 
 // Selects reports whether a decision meets the conditions of the request.
 func (r *ListRequest) Selects(d *Decision) bool {
+	isInvolved := func(member block.MemberID) bool {
+		return member == d.ID.Creator || d.Rule != nil && d.Rule.HasParty(member)
+	}
 	return r.selectsState(d.State) && (r.OverdueAt.IsZero() || d.IsOverdue(r.OverdueAt)) &&
-		(r.Party == anyMember || r.Party == d.ID.Creator || d.Rule != nil && d.Rule.HasParty(r.Party))
+		(len(r.Parties) == 0 || slices.ContainsFunc(r.Parties, isInvolved))
 }
 
 // List passes up to limit decisions to deliver, by the own blocks that keep them, until that refuses

@@ -46,7 +46,10 @@ func (b *batch) continueReevaluation(ctx context.Context, stored tables) error {
 	}
 	freeRows := reevaluationPageRows
 	for member, nextSequence := range stored.getReevaluations() {
-		sequences := stored.listSequences(&ListRequest{Party: member, StartSequence: nextSequence}, freeRows)
+		sequences := stored.listSequences(
+			&ListRequest{Parties: []block.MemberID{member}, StartSequence: nextSequence},
+			freeRows,
+		)
 		rows, err := stored.getRows(sequences)
 		var lookups []lookup
 		for _, listed := range rows {
@@ -81,7 +84,7 @@ func (s *Service) listCandidates(stored tables, request *ListRequest, limit int)
 	pending := stored.getReevaluations()
 	for member, nextSequence := range pending {
 		outdated := *request
-		outdated.Party, outdated.States = member, unsettledStates
+		outdated.Parties, outdated.States = []block.MemberID{member}, unsettledStates
 		if request.selectsState(decision.Disputed) && s.view.HasForks(member) {
 			outdated.States = nil
 		}
@@ -105,7 +108,7 @@ func (s *Service) listSanctioned(stored tables, from, to *Position) (requests []
 		}
 	}
 	for _, member := range members {
-		request := ListRequest{Party: member, States: unsettledStates}
+		request := ListRequest{Parties: []block.MemberID{member}, States: unsettledStates}
 		if s.view.HasForks(member) {
 			request.States = nil
 		}

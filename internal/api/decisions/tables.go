@@ -304,16 +304,22 @@ func (t tables) listSequences(request *ListRequest, limit int) (sequences []uint
 	if !request.OverdueAt.IsZero() {
 		latestDeadline = request.OverdueAt.UnixMicro() - 1
 	}
+	parties := request.Parties
+	if len(parties) == 0 {
+		parties = []block.MemberID{anyMember}
+	}
 	for state := decision.Pending; state <= decision.Disputed; state++ {
 		isAlwaysClosed := state >= decision.Committed && state <= decision.Superseded
 		if !request.selectsState(state) || isAlwaysClosed && !request.OverdueAt.IsZero() {
 			continue
 		}
-		end, prefix := len(sequences)+limit, getListingPrefix(request.Party, state)
-		for sequence, deadline := range scanSequences(t.listing, prefix, request.StartSequence, request.IsNewestFirst) {
-			if int64(binary.BigEndian.Uint64(deadline)) <= latestDeadline {
-				if sequences = append(sequences, sequence); len(sequences) == end {
-					break
+		for _, party := range parties {
+			end, prefix := len(sequences)+limit, getListingPrefix(party, state)
+			for sequence, deadline := range scanSequences(t.listing, prefix, request.StartSequence, request.IsNewestFirst) {
+				if int64(binary.BigEndian.Uint64(deadline)) <= latestDeadline {
+					if sequences = append(sequences, sequence); len(sequences) == end {
+						break
+					}
 				}
 			}
 		}
