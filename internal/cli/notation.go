@@ -23,7 +23,10 @@ import (
 // positionWait covers the time between an append's receipt and the exposure of its block.
 const positionWait = time.Second
 
-var positionPattern = regexp.MustCompile(`^.+:\d+$`)
+var (
+	positionPattern       = regexp.MustCompile(`^.+:\d+$`)
+	positionSuffixPattern = regexp.MustCompile(`:\d+$`)
+)
 
 // isPosition reports whether text has the form MEMBER:SEQUENCE.
 func isPosition(text string) bool {
@@ -75,7 +78,7 @@ func resolveNotation(command *cobra.Command, api *client.Client, arguments []str
 		list, isList := flag.Value.(pflag.SliceValue)
 		switch {
 		case placeholder == "ID" && isList:
-			ids := list.GetSlice()
+			ids := joinPositions(list.GetSlice())
 			for i := range ids {
 				ids[i] = resolve(ids[i])
 			}
@@ -89,6 +92,22 @@ func resolveNotation(command *cobra.Command, api *client.Client, arguments []str
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// joinPositions restores the positions, such as "Alder Bank, N.A.:1", that a list flag has split at their commas.
+func joinPositions(parts []string) (texts []string) {
+	isComplete := func(part string) bool {
+		_, err := block.ParseID(strings.TrimSpace(part))
+		return err == nil || positionSuffixPattern.MatchString(part)
+	}
+	for len(parts) > 0 {
+		count := slices.IndexFunc(parts, isComplete) + 1
+		if count == 0 || !positionSuffixPattern.MatchString(parts[count-1]) {
+			count = 1
+		}
+		texts, parts = append(texts, strings.Join(parts[:count], ",")), parts[count:]
+	}
+	return texts
 }
 
 // joinMemberNames restores the names, such as "Alder Bank, N.A.", that a list flag has split at their commas.
