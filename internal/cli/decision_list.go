@@ -92,18 +92,26 @@ func newDecisionWatchCommand(env *environment) *cobra.Command {
 	}
 	readFilter := addDecisionFilterFlags(command)
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "resume after this `cursor`")
-	command.Flags().BoolVar(&request.FromNow, "from-now", false, "omit the earlier changes")
+	command.Flags().BoolVar(
+		&request.FromNow,
+		"from-now",
+		false,
+		"omit the earlier changes; --json then starts with their cursor",
+	)
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) (err error) {
 		if request.Filter, err = readFilter(); err != nil {
 			return err
 		}
 		var lostCount uint64
+		// Without the first cursor, a reader that stops before the first change could not resume.
+		needsCursor := request.GetFromNow() && request.GetCursor() == ""
 		for response, err := range api.FollowDecisions(command.Context(), &request) {
 			if response.GetLostRecordCount() > lostCount {
 				lostCount = response.GetLostRecordCount()
 				env.warnOfLostRecords(lostCount)
 			}
-			if err == nil && len(response.GetChanges()) > 0 {
+			if err == nil && (needsCursor || len(response.GetChanges()) > 0) {
+				needsCursor = false
 				err = env.printResult(response, func(w io.Writer) { writeChanges(w, response.GetChanges()) })
 			}
 			if err != nil && command.Context().Err() == nil {

@@ -1,9 +1,11 @@
 package endtoend
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -82,6 +84,29 @@ func TestDecisionCommands(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { check(decisionTest{t, organizations[0], organizations[1]}) })
 	}
+}
+
+func TestDecisionWatchFromNowPrintsItsFirstCursor(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	d := decisionTest{t, organizations[0], organizations[1]}
+	readFirstLine := func(flag string) []byte {
+		arguments := []string{"--profile", d.proposer.Profile, "--json", "decisions", "watch", flag}
+		watch := exec.CommandContext(newContext(t), executable, arguments...)
+		output, err := watch.StdoutPipe()
+		requireNoError(t, err)
+		requireNoError(t, watch.Start())
+		line, err := bufio.NewReader(output).ReadBytes('\n')
+		requireNoError(t, err)
+		requireNoError(t, watch.Process.Kill())
+		_ = watch.Wait() // reports the signal
+		return line
+	}
+	var first struct{ Cursor string }
+	requireNoError(t, json.Unmarshal(readFirstLine("--from-now"), &first))
+	id, _ := d.propose("--parties", d.party.Name)
+	d.expectText(string(readFirstLine("--cursor="+first.Cursor)), id)
 }
 
 func (d decisionTest) checkDisclosure() {
