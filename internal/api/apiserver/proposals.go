@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
@@ -33,7 +35,7 @@ func (s *decisionService) RecordProposal(
 	if err := checkReadable(ctx, len(record.Terms)+len(record.Payload)+maxEnvelopeBytes); err != nil {
 		return nil, err
 	}
-	rule, err := s.parseRule(request.GetRule())
+	rule, names, err := s.parseRule(ctx, request.GetRule())
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +45,7 @@ func (s *decisionService) RecordProposal(
 	if err := s.logIntent(ctx, "propose", record.Tags); err != nil {
 		return nil, err
 	}
-	result := s.decisions.Propose(ctx, record, rule)
+	result := s.decisions.Propose(ctx, record, rule, names)
 	if err := s.logAppend(ctx, "propose", result, s.describeAppendError(&result)); err != nil {
 		return nil, err
 	}
@@ -61,13 +63,16 @@ func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, sel
 	return jsonfile.Encode(disclosure)
 }
 
-func (s *decisionService) parseRule(request *lacev1.Rule) (rule *decision.Rule, err error) {
+func (s *decisionService) parseRule(
+	ctx context.Context,
+	request *lacev1.Rule,
+) (rule *decision.Rule, names decisions.PartyNames, err error) {
 	if request == nil {
-		return nil, nil
+		return nil, names, nil
 	}
 	rule = &decision.Rule{RequiredApprovals: int(request.GetRequiredApprovals())}
-	if rule.Parties, err = s.resolveMembers("rule.parties", request.GetParties()); err != nil {
-		return nil, err
+	if rule.Parties, names, err = s.resolveParties(ctx, request.GetParties()); err != nil {
+		return nil, names, err
 	}
 	slices.SortFunc(rule.Parties, block.MemberID.Compare)
 	if rule.RequiredApprovals == 0 {
@@ -77,9 +82,9 @@ func (s *decisionService) parseRule(request *lacev1.Rule) (rule *decision.Rule, 
 		rule.Deadline = request.GetDeadline().AsTime()
 	}
 	if err := rule.Validate(s.Self.Member); err != nil {
-		return nil, newInvalidArgument("%v", err)
+		return nil, names, cmp.Or(names.Ambiguity, newInvalidArgument("%v", err))
 	}
-	return rule, nil
+	return rule, names, nil
 }
 
 // openedProposal is a proposal whose terms the node has verified.

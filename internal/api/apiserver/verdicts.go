@@ -128,7 +128,7 @@ func (s *decisionService) parseVerdict(
 	case !isSupersession && (request.GetRule() != nil || request.GetParts() != nil):
 		return parsed, newInvalidArgument("rule and parts belong to VERDICT_SUPERSEDE, not to %v", request.GetVerdict())
 	}
-	parsed.Rule, err = s.parseRule(request.GetRule())
+	parsed.Rule, parsed.PartyNames, err = s.parseRule(ctx, request.GetRule())
 	return parsed, err
 }
 
@@ -140,16 +140,17 @@ func (s *decisionService) ListVerdicts(
 	if err != nil {
 		return nil, err
 	}
-	members, err := s.resolveMembers("members", request.GetMembers())
-	if err != nil {
+	// This refuses an unknown member before the wait for the proposal.
+	if _, err := s.newMemberFilter("members", request.GetMembers()); err != nil {
 		return nil, err
 	}
 	proposal, err := s.readProposal(ctx, request.GetProposal(), deadline)
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(members, func(m block.MemberID) bool { return !proposal.MayAnswer(m) }); index >= 0 {
-		return nil, newInvalidArgument("members: %q is not a party of proposal %s", request.GetMembers()[index], proposal.ID)
+	members, err := s.resolveAwaitedMembers(ctx, proposal.Proposal, request.GetMembers())
+	if err != nil {
+		return nil, err
 	}
 	proposal.Terms, proposal.disclosure = nil, nil // not needed while waiting
 	_, err = s.waitUntil(ctx, deadline, getProposalScope(proposal.Proposal), func() (bool, error) {

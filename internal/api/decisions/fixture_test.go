@@ -249,7 +249,7 @@ func (n *node) receive(chains ...*testnetwork.Chain) {
 }
 
 func (n *node) propose(rule *decision.Rule) *block.Disclosure {
-	result := n.Propose(n.Context(), sequencer.AppendRequest{Terms: []byte("terms")}, rule)
+	result := n.Propose(n.Context(), sequencer.AppendRequest{Terms: []byte("terms")}, rule, PartyNames{})
 	must(n, result.Err)
 	return testnetwork.Must(n.chain.readRecord(n.Context(), result.ID.Sequence)).getKeptDisclosure()
 }

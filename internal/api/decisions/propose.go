@@ -29,7 +29,16 @@ func (s *Service) Propose(
 	ctx context.Context,
 	request sequencer.AppendRequest,
 	rule *decision.Rule,
+	names PartyNames,
 ) sequencer.AppendResult {
+	if names.Ambiguity != nil {
+		if request.IdempotencyKey == "" {
+			return sequencer.AppendResult{Err: names.Ambiguity}
+		}
+		if original, err := s.chain.readByKey(ctx, request.IdempotencyKey); original == nil {
+			return sequencer.AppendResult{Err: cmp.Or(err, names.Ambiguity)}
+		}
+	}
 	terms := request.Terms
 	// Terms that need no envelope stay as they are, for programs that read the disclosure themselves.
 	if rule != nil || len(request.References) > 0 {
@@ -42,7 +51,7 @@ func (s *Service) Propose(
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return result
 	}
-	// A retry differs from its original in the decoy.
+	// A retry differs from its original in the decoy, and after a readmission in the parties.
 	original, err := s.chain.readRecord(ctx, result.ID.Sequence)
 	if original == nil {
 		return sequencer.AppendResult{Err: cmp.Or(err, result.Err)}
@@ -50,6 +59,8 @@ func (s *Service) Propose(
 	request.Tags = original.Tags
 	if rule == nil && len(original.Tags) == 0 {
 		request.Terms = terms
+	} else if adopted := names.adoptParties(rule, original); adopted != rule {
+		request.Terms = (&decision.Envelope{Rule: adopted, Terms: terms}).Encode()
 	}
 	return s.chain.append(ctx, request)
 }

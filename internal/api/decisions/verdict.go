@@ -33,7 +33,8 @@ type VerdictRequest struct {
 	// Record has no idempotency key. In a supersession it is the new proposal.
 	Record sequencer.AppendRequest
 	// Rule is that of the new proposal. If it is nil, the current one stays.
-	Rule *decision.Rule
+	Rule       *decision.Rule
+	PartyNames PartyNames
 }
 
 // verdictCall is the state of one RecordVerdict call.
@@ -125,6 +126,9 @@ func (c *verdictCall) validate() error {
 
 // checkNewVerdict applies the rules from which a retry is exempt.
 func (c *verdictCall) checkNewVerdict(current *Decision) error {
+	if c.PartyNames.Ambiguity != nil {
+		return c.PartyNames.Ambiguity
+	}
 	id, rule := c.proposal.ID, c.proposal.Rule
 	if named, err := block.ParseVerdict(strings.TrimSpace(c.Record.Kind)); err == nil && named != c.Verdict {
 		return connect.Errorf(connect.CodeInvalidArgument,
@@ -254,6 +258,7 @@ func (c *verdictCall) repeat(ctx context.Context, original *record, key string) 
 		c.Record.Kind = original.Metadata.Kind
 	}
 	envelope := c.newEnvelope(key)
+	envelope.Rule = c.PartyNames.adoptParties(c.Rule, original)
 	if original.envelope != nil {
 		envelope.Approvals, envelope.Copy = original.envelope.Approvals, original.envelope.Copy
 	}
