@@ -109,10 +109,14 @@ func (n *node) checkReadiness() []check {
 	}
 	// Open links outlast the certificate's replacement, so it only explains another failure.
 	if hasFailure(checks) {
-		_, err := verifyCertificate(opened.Replica.Roster(), n.setup.Load().MeshCertificate.Leaf)
-		checks = append(checks, check{"mesh_certificate", err})
+		checks = append(checks, check{"mesh_certificate", opened.checkMeshCertificate()})
 	}
 	return checks
+}
+
+func (i *instance) checkMeshCertificate() error {
+	_, err := verifyCertificate(i.Replica.Roster(), i.node.setup.Load().MeshCertificate.Leaf)
+	return err
 }
 
 func (i *instance) getHostStatus() apiserver.HostStatus {

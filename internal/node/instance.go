@@ -99,12 +99,14 @@ func (i *instance) startAPI() (err error) {
 	i.api, err = apiserver.New(apiserver.Options{
 		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
-		Space:          &n.space.budget,
-		FS:             n.options.FS,
-		GetReadStall:   n.reads.getStall,
-		GetHostStatus:  i.getHostStatus,
-		MaxConnections: n.portLimits.CountConnections(),
-		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },
+		Space:         &n.space.budget,
+		FS:            n.options.FS,
+		GetReadStall:  n.reads.getStall,
+		GetHostStatus: i.getHostStatus,
+
+		CheckMeshCertificate: i.checkMeshCertificate,
+		MaxConnections:       n.portLimits.CountConnections(),
+		IsReady:              func() bool { return !hasFailure(n.checkReadiness()) },
 		WriteBackup: backup.Source{
 			Core: i.Core, Self: n.setup.Load().Self, FS: n.options.FS, DataDirectory: n.directory.Path,
 		}.Write,

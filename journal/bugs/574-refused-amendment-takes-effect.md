@@ -5,11 +5,12 @@
   answered `invalid_argument`, and the command showed only that. After the cut, the change voided an admission at all nodes.
 - **Cause.** A node took a sibling's updates only before a refusal. The client did not count `SubmitUpdate` and `RotateSigningKey`
   among the writes whose earlier attempt may be stored.
-- **Fix.** The node takes them before every submission, and stores nothing without them. A node that has not recovered since its
-  start, or whose pin is outvoted, may need the update to get links, so it still stores it. The client then reports a later
-  refusal as `unavailable`.
+- **Fix.** The node takes them before every submission, and stores nothing without them. A node may need the update to get links
+  if it has not recovered since its start, its pin is outvoted, or its roster does not verify its certificate. It then still
+  stores it, and the client reports a later refusal as `unavailable`.
 - **Test.** apiserver `TestLaggingNodeAcceptsNoAmendmentThatVoidsASiblings`, client
   `TestRefusalAfterAnUncertainAttemptIsUnavailable`.
-- **Failed attempts.** None.
-- **Cost.** A round trip to a sibling per submission. A running node that has lost both siblings takes an update only after a
+- **Failed attempts.** The first fix ignored the certificate. Another tester dropped the sibling links during a root key's
+  replacement, and all three nodes refused the amendment that they needed (593).
+- **Cost.** A round trip to a sibling per submission. Any other node that has lost both siblings takes an update only after a
   restart.

@@ -45,12 +45,14 @@ func (s *adminService) SubmitUpdate(
 }
 
 // awaitSiblingUpdates takes a sibling's roster updates, which a submission must not void. It excuses a node that may need
-// the submission to get them: one that has not recovered since its start, or whose configured amendments are outvoted.
+// the submission to get them: one that has not recovered since its start, whose configured amendments are outvoted, or
+// whose certificate its roster does not verify.
 func (s *adminService) awaitSiblingUpdates(ctx context.Context) error {
 	err := runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
 		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
 	})
-	if !s.Replica.IsRecovered() || s.Replica.Roster().CheckPin(s.Self.Member) != nil {
+	if !s.Replica.IsRecovered() || s.Replica.Roster().CheckPin(s.Self.Member) != nil ||
+		s.CheckMeshCertificate != nil && s.CheckMeshCertificate() != nil {
 		return ctx.Err()
 	}
 	return err

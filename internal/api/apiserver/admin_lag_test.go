@@ -97,6 +97,11 @@ func TestLaggingNodeAcceptsNoAmendmentThatVoidsASiblings(t *testing.T) {
 		t.Errorf("a node that may need the update to reach its siblings returns %v", err)
 	}
 	f.replica.isRecovering.Store(false)
+	f.hasUnknownCertificate.Store(true)
+	if err := submit(); err != nil {
+		t.Errorf("a node whose certificate may need the update returns %v", err)
+	}
+	f.hasUnknownCertificate.Store(false)
 	f.replica.isWithoutSibling.Store(false)
 	f.replica.areDocumentsUnconfirmed.Store(true)
 	err = submit()

@@ -48,6 +48,8 @@ type fixture struct {
 	api         lacev1.LaceServiceClient
 	server      *Server
 	closeServer func() error
+
+	hasUnknownCertificate atomic.Bool
 }
 
 type fakeReplica struct {
@@ -245,6 +247,12 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}),
 	)
 	server := testnetwork.Must(New(Options{
+		CheckMeshCertificate: func() error {
+			if f.hasUnknownCertificate.Load() {
+				return roster.ErrMissingDependency
+			}
+			return nil
+		},
 		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
 		Self: network.Peer{Member: f.network.Members[0].ID}, FS: simdisk.New(0).FS(), Directory: "api",
 	}))

@@ -93,6 +93,8 @@ type Options struct {
 	IsReady func() bool
 	// Reload reads the node's tokens, certificates and keys again. It may be nil.
 	Reload func() error
+	// CheckMeshCertificate fails while the roster does not verify the node's own certificate. It may be nil.
+	CheckMeshCertificate func() error
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
 	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.
