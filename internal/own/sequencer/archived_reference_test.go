@@ -37,7 +37,11 @@ func TestReferenceToABlockInAnUnavailableArchiveIsNotUnknown(t *testing.T) {
 	}))
 	f.clock.RunFor(minPointerDelay) // The lookup is a job.
 	// The siblings share the archive.
-	denial := &clusterwire.PointerAnswer{Serial: f.sent[0].(*clusterwire.PointerQuery).Serial, AreDurable: []bool{false}}
+	denial := &clusterwire.PointerAnswer{
+		Serial:     f.sent[0].(*clusterwire.PointerQuery).Serial,
+		AreDurable: []bool{false},
+		AreBarred:  []bool{false},
+	}
 	f.requireNoError(errors.Join(p.handleAnswer(1, denial), p.handleAnswer(2, denial)))
 	f.clock.RunFor(2 * maxPointerWait)
 	if len(results) != 1 || !errors.Is(results[0], ErrUnavailable) {
@@ -79,6 +83,7 @@ func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
 	f.clock.RunFor(maxPointerWait / 2)
 	f.requireNoError(p.handleAnswer(1, &clusterwire.PointerAnswer{
 		Serial: f.sent[0].(*clusterwire.PointerQuery).Serial, AreDurable: slices.Repeat([]bool{true}, len(ids)),
+		AreBarred: make([]bool, len(ids)),
 	}))
 	if len(results) != len(ids) || errors.Join(results...) != nil || len(loopStacks) > 0 {
 		t.Errorf("the results are %v, expected %d without an error; on the loop ran: %v", results, len(ids), loopStacks)

@@ -29,8 +29,8 @@ const ownDirectory = "own"
 // cluster is one organization in simulated time. It fails the test as soon as
 // any node signs two hashes for one sequence.
 type cluster struct {
-	// laggingNode does not know of barredMember.
-	laggingNode *node
+	// unbarringNodes have not barred barredMember.
+	unbarringNodes []*node
 
 	*testing.T
 	clock      *scheduler.Scheduler
@@ -235,7 +235,7 @@ func (n *node) fetchPublished() {
 
 func (n *node) Roster() *roster.Roster { return n.cluster.consortium.Roster }
 func (n *node) IsBarred(member block.MemberID) bool {
-	return member == n.cluster.barredMember && n != n.cluster.laggingNode ||
+	return member == n.cluster.barredMember && !slices.Contains(n.cluster.unbarringNodes, n) ||
 		n.cluster.areOthersBarred && member != n.peer.Member
 }
 

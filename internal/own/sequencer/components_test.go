@@ -252,7 +252,12 @@ func TestPointerCheckerNeedsTwoHoldersOrThreeDenials(t *testing.T) {
 			}))
 			serial := f.sent[0].(*clusterwire.PointerQuery).Serial
 			for i, isDurable := range testCase.answers {
-				f.requireNoError(p.handleAnswer(1+i, &clusterwire.PointerAnswer{Serial: serial, AreDurable: []bool{isDurable}}))
+				f.requireNoError(
+					p.handleAnswer(
+						1+i,
+						&clusterwire.PointerAnswer{Serial: serial, AreDurable: []bool{isDurable}, AreBarred: []bool{false}},
+					),
+				)
 			}
 			f.clock.RunFor(2 * maxPointerWait)
 			if len(results) != 1 || !errors.Is(results[0], testCase.expected) {

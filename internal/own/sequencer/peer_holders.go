@@ -79,8 +79,8 @@ type holderSet struct {
 	isAtThirdOfPeers bool
 	// isDeniedByPeers means that too many peers lack the block for that.
 	isDeniedByPeers bool
-	// isBarredAtSibling means that a sibling has barred the block's creator.
-	isBarredAtSibling bool
+	// isUnbarredAtSibling means that a sibling has answered, and has not barred the block's creator.
+	isUnbarredAtSibling bool
 }
 
 // recordPeer records whether peer holds a block of creator. Only unbarredPeers count.

@@ -123,12 +123,12 @@ func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQu
 
 func (p *pointerChecker) handleAnswer(nodeIndex int, answer *clusterwire.PointerAnswer) error {
 	query := p.queries[answer.Serial]
-	if query == nil || len(answer.AreDurable) != len(query.IDs) || len(answer.AreBarred) > len(query.IDs) {
+	if query == nil || len(answer.AreDurable) != len(query.IDs) || len(answer.AreBarred) != len(query.IDs) {
 		return nil
 	}
 	query.recordAnswer(nodeIndex, answer.AreDurable)
 	for i, isBarred := range answer.AreBarred {
-		query.holders[i].isBarredAtSibling = query.holders[i].isBarredAtSibling || isBarred
+		query.holders[i].isUnbarredAtSibling = query.holders[i].isUnbarredAtSibling || !isBarred
 	}
 	return p.finishIfDecided(query)
 }
@@ -143,7 +143,11 @@ func (q *pointerQuery) recordAnswer(nodeIndex int, areDurable []bool) {
 	}
 }
 
-func (q *pointerQuery) hasSiblingAnswer() bool { return bits.OnesCount8(q.everAnswered) > 1 }
+// isStandingConfirmed reports that the block at index i is a tip, or that a sibling has not barred its creator. One
+// sibling's bar refuses nothing, since a concurrent amendment can void it.
+func (q *pointerQuery) isStandingConfirmed(i int) bool {
+	return q.IsDeferrable || q.holders[i].isUnbarredAtSibling
+}
 
 // isFullyAnswered reports whether each linked sibling, and at least one, has answered the current question.
 func (p *pointerChecker) isFullyAnswered(query *pointerQuery) bool {
@@ -166,14 +170,14 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 		isDenied := holders.isDeniedByPeers && p.graph.GetReferenceLimit(query.IDs[i].Creator).IsFlooding
 		return isDenied || p.isBarredReference(query, i)
 	}
-	return holders.hasSecondHolder() && query.hasSiblingAnswer() && !p.isSpreading(query, i) ||
+	return holders.hasSecondHolder() && query.isStandingConfirmed(i) && !p.isSpreading(query, i) ||
 		p.isBarredReference(query, i)
 }
 
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
 
 func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
-	return !query.IsDeferrable && (query.holders[i].isBarredAtSibling || p.graph.IsBarred(query.IDs[i].Creator))
+	return !query.IsDeferrable && p.graph.IsBarred(query.IDs[i].Creator)
 }
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
@@ -220,8 +224,12 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 			errs[i] = p.explainAbsence(id)
 		case !holders.hasSecondHolder():
 			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node, and at too few peers", ErrUnavailable, id)
-		case !query.hasSiblingAnswer():
-			errs[i] = fmt.Errorf("%w: no sibling has answered about referenced block %s", ErrUnavailable, id)
+		case !query.isStandingConfirmed(i):
+			errs[i] = fmt.Errorf(
+				"%w: no sibling confirms that the creator of referenced block %s is unbarred",
+				ErrUnavailable,
+				id,
+			)
 		}
 	}
 	return query.done(errs)

@@ -52,8 +52,26 @@ func TestLaggingNodeRefusesAReferenceToAMemberThatItsSiblingsHaveBarred(t *testi
 		c.barredMember = block.MemberID{}
 		c.checkError(appendReference(), nil)
 		c.clock.RunFor(time.Second)
-		c.barredMember, c.laggingNode = foreign.Creator, lagging
+		c.barredMember, c.unbarringNodes = foreign.Creator, []*node{lagging}
+		c.checkError(appendReference(), sequencer.ErrUnavailable)
+		c.unbarringNodes = nil
 		c.checkError(appendReference(), sequencer.ErrBarredReference)
+	}
+}
+
+// A node whose amendments are outvoted lacks an admission for good.
+func TestOneSiblingsBarRefusesNoReference(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, first, second := c.getRoles()
+	foreign := c.consortium.Members[1].NewChain().Extend(1)
+	for _, member := range []*node{leader, first, second} {
+		member.storeRange(foreign)
+	}
+	for _, sibling := range []*node{first, second} {
+		c.barredMember, c.unbarringNodes = foreign.Creator, []*node{leader, sibling}
+		request := c.newRequest()
+		request.References = []block.ID{foreign.LastID()}
+		c.checkError(leader.tryAppend(request).Err, nil)
 	}
 }
 
