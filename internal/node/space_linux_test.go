@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -53,7 +54,12 @@ func TestNodeStartsAfterAnotherProgramHasTakenTheReserve(t *testing.T) {
 	stop()
 	fillVolume(t, configs[0].DataDirectory)
 	startNode(t, configs[0], nil)
-	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
+	// An election adds an entry to the log, for which a full node waits. It gets that entry only once it is open and linked.
+	readinessURL := organization.Nodes[0].MonitoringURL + "/readyz"
+	const expected = "200 ok|disk space for the later entries of the own chain's log"
+	waitForMatchingAnswer(t, readinessURL, expected, regexp.MustCompile(expected).MatchString)
+	requireNoError(t, os.Remove(filepath.Join(configs[0].DataDirectory, "filler")))
+	waitForAnswer(t, readinessURL, "200 ok")
 }
 
 // sealFirstOwnRange replaces the graph of a stopped node with one sealed segment, which holds its first own range.
