@@ -7,7 +7,7 @@
   short log is copied before the next answer, and an empty one has no history.
 - **Fix.** It compares them again once its log is recovered. The joint restart stays open. Each of the two disks with data then
   sees an empty sibling and one from another history, and two restores of one backup have no order, so neither can tell that it is
-  the current one. Both ask the operator to empty the old disk, after which all three continue.
+  the current one. All three ask the operator to empty the old disk, after which all three continue.
 - **Test.** simulator `TestEmptyNodeRecoversBesideADiskFromBeforeARestore` and
   `TestJointRestartWithAnEmptyAndAnOldDiskContinuesOnceThatIsEmptied`. `joint_restart_beside_old_and_empty_disks.py` in
   `testdata/known-issues` is expected to fail.

@@ -9,6 +9,6 @@
 - **Fix.** After an override, the node's own disk stands in for the silent one when it judges the other's answer. If that answer was
   of the current history after all, its node still wins: the third needs its answer, and it votes for no shorter log.
 - **Test.** sequencer `TestOverrideAtAnIntactNodeLetsNoDiskFromBeforeARestoreWin`. `TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords`
-  guards the opposite case. `TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord` lost records in 6 of its 40 seeds before the fix.
+  guards the opposite case. `TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord` also lost records before the fix.
 - **Failed attempts.** None.
 - **Cost.** None.

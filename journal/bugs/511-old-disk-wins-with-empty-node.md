@@ -12,5 +12,3 @@
   that was cut off during a restore is confirmed too, and would then continue the discarded chain with the empty node.
 - **Cost.** All three wait for the operator in that case, as in the joint restart of [461](461-empty-node-beside-old-disk.md).
   `old_and_empty_disks_stop_running_node.py` in `testdata/known-issues` is expected to fail.
-- **What remains.** The empty node passes the old disk's term on, so the log continues in that history. A third fault, another disk
-  from that history with a higher term, would win.

@@ -70,10 +70,10 @@ func (r *recovery) isSelfOutvoted() bool {
 }
 
 // hasValidAnswer reports whether peer has answered, and is not outvoted. After an override, this node's disk stands in
-// for a silent third node's: with a term of peer's history, it could no longer outvote peer once that node is back.
+// for a silent or empty third node's: with a term of peer's history, it could no longer outvote peer once that node is back.
 func (r *recovery) hasValidAnswer(peer *sibling) bool {
 	own, third := r.getOwnPosition(), r.siblings.getOther(peer).answer
-	if third == nil && r.isOverridden {
+	if r.isOverridden && (third == nil || third.Last.Index == 0) {
 		third = own
 	}
 	return peer.answer != nil && !isOutvoted(peer.answer, own, third)
@@ -85,18 +85,41 @@ func (r *recovery) isHistoryDisputed(peer *sibling) bool {
 	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own)
 }
 
-// findRivalBesideEmpty returns a sibling from a lower history with data that this log would replace, if the other is
-// empty, and otherwise nil. Either disk can be the old one, and the empty node would vote for the higher history.
-func (r *recovery) findRivalBesideEmpty() *sibling {
+// mayBeRival reports whether lower has data from a lower history than higher's, while third is empty. Either of the two
+// can then be the old disk, unless lower's log is a prefix of higher's, and third would vote for the higher history.
+func mayBeRival(higher, lower, third *clusterwire.RecoveryAnswer) bool {
+	return third.Last.Index == 0 && !lower.HasNoData && getHistory(lower.Last.Term) < getHistory(higher.Last.Term)
+}
+
+// findRival returns a sibling with data that this log would replace with an empty node's vote, or nil.
+func (r *recovery) findRival() *sibling {
 	if r.isOverridden || r.findSilentSibling() != nil {
 		return nil
 	}
 	for _, peer := range r.siblings {
-		if r.siblings.getOther(peer).answer.Last.Index == 0 && !peer.answer.HasNoData &&
-			getHistory(peer.answer.Last.Term) < getHistory(r.Log.Last().Term) {
+		if mayBeRival(r.getOwnPosition(), peer.answer, r.siblings.getOther(peer).answer) {
 			if isPrefix, _ := r.holdsEntry(peer.answer.Last); !isPrefix { // An unreadable entry proves nothing.
 				return peer
 			}
+		}
+	}
+	return nil
+}
+
+func (r *recovery) isUndisputed() bool {
+	return r.consensus.isStarted() || r.findSilentSibling() == nil && !r.isSelfOutvoted() && r.findRival() == nil
+}
+
+// findDisputedSibling returns a sibling that may have a rival and has not ruled that out, or nil. With its term, the log
+// would continue in its history, in which a later disk from before the restore could win.
+func (r *recovery) findDisputedSibling() *sibling {
+	if r.isOverridden || r.findSilentSibling() != nil {
+		return nil
+	}
+	for _, peer := range r.siblings {
+		own, other := r.getOwnPosition(), r.siblings.getOther(peer).answer
+		if !peer.answer.IsUndisputed && (mayBeRival(peer.answer, own, other) || mayBeRival(peer.answer, other, own)) {
+			return peer
 		}
 	}
 	return nil

@@ -135,6 +135,8 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 		HasVoucher: r.record.Voucher == peer.getRaftID(),
 		IsExcluded: r.record.excludes(peer),
 		IsVolatile: !r.record.isDurable(),
+
+		IsUndisputed: r.isUndisputed(),
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && (r.isComplete || r.isCoveredByThird(peer))
@@ -247,7 +249,7 @@ func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
 	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified ||
-		r.isAwaitingPartner() || r.findRivalBesideEmpty() != nil {
+		r.isAwaitingPartner() || r.findRival() != nil || r.findDisputedSibling() != nil {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
@@ -355,10 +357,14 @@ func (r *recovery) describeWait() string {
 	case !r.consensus.isStarted() && r.isSelfOutvoted():
 		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
 			"keep a copy of its own chain, and empty its data directory"
-	case !r.consensus.isStarted() && r.findRivalBesideEmpty() != nil:
+	case !r.consensus.isStarted() && r.findRival() != nil:
 		const format = "an operator, because either this disk or that of node %d is from before a restore, and the third " +
 			"is empty; keep a copy of the old one's own chain, and empty its data directory"
-		return fmt.Sprintf(format, r.findRivalBesideEmpty().nodeIndex)
+		return fmt.Sprintf(format, r.findRival().nodeIndex)
+	case !r.consensus.isStarted() && r.findDisputedSibling() != nil:
+		const format = "node %d to compare its history with a sibling's, beside an empty disk; if it asks for an operator, " +
+			"find the node whose disk is from before a restore, keep a copy of its own chain, and empty its data directory"
+		return fmt.Sprintf(format, r.findDisputedSibling().nodeIndex)
 	case r.isAwaitingPartner():
 		return "a sibling to recover from its partner, for a few seconds at most"
 	case !r.consensus.isStarted() && r.findSilentSibling() == nil:

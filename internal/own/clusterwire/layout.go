@@ -202,6 +202,7 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.ContradictsOwnHead)
 	c.CodeBool(&m.HasNoData)
 	c.CodeBool(&m.IsVolatile)
+	c.CodeBool(&m.IsUndisputed)
 }
 
 func (m *ConfirmationQuery) code(c *binenc.Codec) {

@@ -166,6 +166,8 @@ type RecoveryAnswer struct {
 	HasNoData bool
 	// IsVolatile reports that a crash can make the sender forget the receiver's process.
 	IsVolatile bool
+	// IsUndisputed reports that the sender has started Raft, or has both answers and finds no rival to its history.
+	IsUndisputed bool
 }
 
 // ChainState is what a node knows about the end of the own chain.

@@ -422,6 +422,8 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		stale.appendRecords(3)
 		c.checkAcknowledged()
 		snapshot := stale.disk.TakeSnapshot()
+		c.raiseTerm(8)
+		laterSnapshot := stale.disk.TakeSnapshot()
 		c.startRestored(nil)
 		c.waitUntilReady()
 		intact.appendRecords(10)
@@ -445,7 +447,13 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		stale.kill()
 		stale.disk.Wipe()
 		stale.start()
-		c.waitUntilReady()
+		c.checkAcknowledged()
+
+		// The log must not have continued in the old disk's history.
+		c.killAll()
+		stale.disk.Restore(laterSnapshot)
+		c.startAll()
+		c.wipeUntilReady(stale)
 		c.checkAcknowledged()
 	}
 }

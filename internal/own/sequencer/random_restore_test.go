@@ -54,7 +54,7 @@ func (c *cluster) wipeUntilReady(candidates ...*node) {
 }
 
 // Each seed restores one backup or bootstraps, three times. One disk from an earlier history can return during each
-// restore, and one does after it.
+// restore, and one does after it, in half of the cases first beside an empty node.
 func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 	t.Parallel()
 	for seed := range testtool.SelectCaseCount[uint64](40) {
@@ -99,6 +99,23 @@ func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 				c.wipeUntilReady(c.nodes[:]...)
 				isBootstrap = false
 				appendAndCheck()
+
+				if c.random.IntN(2) == 0 {
+					stale = c.nodes[c.random.IntN(3)]
+					empty := c.nodes[(stale.peer.NodeIndex+1)%3]
+					c.clock.RunFor(time.Second) // The only intact node may have applied entries that it has not written.
+					c.killAll()
+					rollBack(stale)
+					empty.disk.Wipe()
+					c.injectFaults(14, nil, func(*node) {})
+					if c.clock.RunFor(20 * time.Second); !empty.isReady() {
+						stale.kill()
+						stale.disk.Wipe()
+						stale.start()
+					}
+					c.wipeUntilReady(stale)
+					c.checkAcknowledged()
+				}
 
 				stale = c.nodes[c.random.IntN(3)]
 				if stale.kill(); c.random.IntN(2) == 0 {
