@@ -46,7 +46,8 @@ var recoveryOverrides = []recoveryOverride{
 		scope:   lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS,
 		summary: "Make a node stop waiting for an unreachable sibling",
 		risk: "If this node's disk was wiped or rolled back, appends that only it and the unreachable sibling held " +
-			"are lost, and their sequence numbers may be signed again, which convicts the organization of equivocation.",
+			"are lost, and their sequence numbers may be signed again, which convicts the organization of equivocation. " +
+			"Even with an intact disk, its reads can deny blocks that its siblings have exposed, until one of them links.",
 	},
 	{
 		name: "peers", scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS,
