@@ -45,7 +45,7 @@ var recoveryOverrides = []recoveryOverride{
 		name:    "siblings",
 		scope:   lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS,
 		summary: "Make a node stop waiting for an unreachable sibling",
-		risk: "If this node's disk was wiped or rolled back, appends that only it and the unreachable sibling held " +
+		risk: "If this node's disk was wiped, rolled back or corrupted, appends that only it and the unreachable sibling held " +
 			"are lost, and their sequence numbers may be signed again, which convicts the organization of equivocation. " +
 			"Even with an intact disk, its reads can deny blocks that its siblings have exposed, until one of them links.",
 	},
