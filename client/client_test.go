@@ -43,8 +43,10 @@ func TestCallsFailOver(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, connected %t", name, isConnected), func(t *testing.T) {
 				t.Parallel()
 				cluster := startFakeCluster(t)
-				options := Options{FailoverTimeout: defaultFailoverTimeout}
-				writer, reader := cluster.newClient(t, options), cluster.newClient(t, options)
+				writer, reader := cluster.newClientWithDefaults(t, Options{}), cluster.newClientWithDefaults(t, Options{})
+				if timeout := writer.options.FailoverTimeout; timeout != 500*time.Millisecond {
+					t.Fatalf("the default FailoverTimeout is %v, expected the documented 500ms", timeout)
+				}
 				if isConnected {
 					mustAppend(t, writer, "before")
 					if _, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil {
@@ -165,7 +167,7 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	t.Run("paused node", func(t *testing.T) {
 		cluster := startFakeCluster(t)
 		var pauseOnce sync.Once
-		api := cluster.newClient(t, Options{FirstNode: 2, FailoverTimeout: defaultFailoverTimeout})
+		api := cluster.newClientWithDefaults(t, Options{FirstNode: 2})
 		_, err := follow(t, api, func(head string) bool {
 			if head == "2:1:1s" {
 				pauseOnce.Do(func() {

@@ -92,6 +92,12 @@ func startCluster(t *testing.T, newHandler func(*fakeNode) lacev1.LaceServiceHan
 func (c *fakeCluster) newClient(t *testing.T, options Options) *Client {
 	t.Helper()
 	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, time.Minute)
+	return c.newClientWithDefaults(t, options)
+}
+
+// newClientWithDefaults leaves every unset option to New.
+func (c *fakeCluster) newClientWithDefaults(t *testing.T, options Options) *Client {
+	t.Helper()
 	api, err := New(c.profile, options)
 	if err != nil {
 		t.Fatal(err)

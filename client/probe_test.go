@@ -80,7 +80,7 @@ func TestSlowCallOnAHealthyNodeIsNotRepeated(t *testing.T) {
 		checks <- struct{}{}
 		serve(w, request)
 	})
-	api := cluster.newClient(t, Options{FailoverTimeout: defaultFailoverTimeout})
+	api := cluster.newClientWithDefaults(t, Options{})
 	status, err := api.GetStatus(t.Context(), &lacev1.GetStatusRequest{})
 	if err != nil || status.GetNodeIndex() != 0 {
 		t.Errorf("GetStatus = %v, %v, expected the answer of node 0", status, err)

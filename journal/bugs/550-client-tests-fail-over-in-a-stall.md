@@ -9,5 +9,5 @@
 - **Fix.** The tests' profiles and clients have a longer failover timeout unless they test failover. A read that must succeed at one node
   uses a client with only that endpoint, which repeats the call after `unavailable` and after nothing else.
 - **Test.** The same tests under the same pauses.
-- **Failed attempts.** None.
+- **Failed attempts.** At first no test used the client's default any more, as a model acting as tester showed by mutation. The tests of failover now do.
 - **Cost.** None.

@@ -6,5 +6,5 @@
   the machine and its fsyncs.
 - **Fix.** The limit is a field of the tracker. The fixture raises it to a minute, and the three tests that expect the error keep the 2 s.
 - **Test.** The same tests under the same pauses.
-- **Failed attempts.** None.
+- **Failed attempts.** At first nothing checked the field's initial value, as a model acting as tester showed by mutation. The fixture now does.
 - **Cost.** None.

@@ -223,6 +223,9 @@ func (n *node) start() {
 		Space: &n.budget, GetHistory: n.own.history.Load,
 		AreBlocksLost: func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})
+	if timeout := n.tracker.catchUpTimeout; timeout != 2*time.Second {
+		n.Fatalf("catchUpTimeout is %v, expected the documented 2s", timeout)
+	}
 	n.tracker.catchUpTimeout = time.Minute // A test that expects errNotCaughtUp restores maxLag.
 }
 
