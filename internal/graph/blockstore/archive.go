@@ -170,14 +170,19 @@ func (f *fileSet) removeLocalLog(number uint32) error {
 	return f.fs.Remove(f.getPath(logID))
 }
 
-// hasOtherArchivedLog reports whether a segment's index and manifest are of one log, and the archive holds another.
-func (f *fileSet) hasOtherArchivedLog(number uint32) bool {
+// isMergedInArchive reports whether a segment's index and manifest are intact and of one log, and the archive holds
+// another, which is merged.
+func (f *fileSet) isMergedInArchive(number uint32) bool {
 	if f.hasLocalLog(number) || f.verifyManifest(number) != nil {
 		return false
 	}
 	index, err := f.readDirectory(number)
-	return err == nil && f.checkSameLog(index, manifestFile) == nil &&
-		errors.Is(f.checkSameLog(index, logFile), errIndexCorrupt)
+	if err != nil || f.checkSameLog(index, manifestFile) != nil || f.verifyTables(index) != nil {
+		return false
+	}
+	var first [recordHeaderBytes]byte
+	return errors.Is(f.checkSameLog(index, logFile), errIndexCorrupt) &&
+		f.readAt(fileID{number, logFile}, first[:], fileHeaderBytes, randomAccess) == nil && isMergedRecord(first[:])
 }
 
 func (f *fileSet) mayBeArchived(number uint32) bool {

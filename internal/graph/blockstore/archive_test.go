@@ -354,8 +354,21 @@ func TestCheckAcceptsASnapshotWhoseArchivedSegmentWasMergedSince(t *testing.T) {
 		}
 	}
 	requireNoError(t, store.Close())
+	requireNoError(t, durable.ReplaceFile(options.FS, archivedPath, unmerged))
+	expectProblem("an archived log that has reverted to before its merge", options)
+	requireNoError(t, durable.ReplaceFile(options.FS, archivedPath, merged))
 	copyFile("snapshot/00000001.index", filepath.Join(options.Directory, "00000001.index"))
 	expectProblem("an index that is older than its manifest", options)
+
+	const indexPath = "snapshot/00000001.index"
+	index := must(durable.ReadFile(options.FS, indexPath))
+	for _, isCorrupt := range []bool{true, false} {
+		index[len(index)/2] ^= 1
+		requireNoError(t, durable.ReplaceFile(options.FS, indexPath, index))
+		if isCorrupt {
+			expectProblem("a snapshot whose index is corrupt", copied)
+		}
+	}
 	merged[len(merged)/2] ^= 1
 	requireNoError(t, durable.ReplaceFile(options.FS, archivedPath, merged))
 	expectProblem("a snapshot whose merged log is corrupt", copied)

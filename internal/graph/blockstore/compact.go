@@ -67,6 +67,9 @@ type compactor struct {
 	deferredStoredAt int64
 }
 
+// isMergedRecord reports whether the first record of a log, at the start of data, has the mark of a merged segment.
+func isMergedRecord(data []byte) bool { return recordFlags(data[3])&flagEarlierTimes != 0 }
+
 // startCompaction examines the next segment, and sets current if it needs work.
 func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error) {
 	number := x.mergedThrough + 1
@@ -96,8 +99,8 @@ func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error)
 	}
 	var first [recordHeaderBytes]byte
 	err = x.store.readLog(first[:], position{number, fileHeaderBytes}, randomAccess)
-	isMerged := recordFlags(first[3])&flagEarlierTimes != 0
-	if err != nil || isMerged || int(c.source.logBytes)+c.source.entryCount*entryBytes <= c.blockCount*targetBlockBytes {
+	if err != nil || isMergedRecord(first[:]) ||
+		int(c.source.logBytes)+c.source.entryCount*entryBytes <= c.blockCount*targetBlockBytes {
 		return true, err
 	}
 	var loadedThrough uint32

@@ -137,7 +137,7 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 		return damaged
 	}
 	// A check can read a snapshot, whose node has since merged the segment and replaced it in the archive.
-	isMergedSince := s.onProblem != nil && s.files.hasOtherArchivedLog(number)
+	isMergedSince := s.onProblem != nil && s.files.isMergedInArchive(number)
 	if !errors.Is(cause, errNeedsManifest) && !isMergedSince {
 		s.reportProblem(slog.LevelWarn, cause.Error())
 	}

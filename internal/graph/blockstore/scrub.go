@@ -173,8 +173,13 @@ func (f *fileSet) verifyIndex(number uint32) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = f.readCheckpointBytes(d)
-	return d.getForkTable().offset + d.forkEntryCount*forkEntryBytes + d.checkpointBytes, errors.Join(err,
+	return d.getForkTable().offset + d.forkEntryCount*forkEntryBytes + d.checkpointBytes, f.verifyTables(d)
+}
+
+// verifyTables checks the checksums of an index file after its directory.
+func (f *fileSet) verifyTables(d *directory) error {
+	_, err := f.readCheckpointBytes(d)
+	return errors.Join(err,
 		d.getEntryTable().visit(f, 0, d.entryCount, sequentialAccess, func(entry) bool { return true }),
 		d.getForkTable().visit(f, 0, d.forkEntryCount, sequentialAccess, func(forkEntry) bool { return true }))
 }
