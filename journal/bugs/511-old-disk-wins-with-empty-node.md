@@ -11,4 +11,5 @@
 - **Failed attempts.** Rejected on paper: letting a confirmed node outvote the other alone, which would keep the service. A machine
   that was cut off during a restore is confirmed too, and would then continue the discarded chain with the empty node.
 - **Cost.** All three wait for the operator in that case, as in the joint restart of [461](461-empty-node-beside-old-disk.md).
-  `old_and_empty_disks_stop_running_node.py` in `testdata/known-issues` is expected to fail.
+  `old_and_empty_disks_stop_running_node.py` in `testdata/known-issues` is expected to fail. They also wait in a restore from marked disks of two
+  different histories beside an empty third, which the guide does not describe.

@@ -12,4 +12,3 @@
 - **Failed attempts.** Rejected on paper: a new history whenever a leader's term is from a foreign one. That needs all three logs, like
   a restore, since a lagging node and one rollback would otherwise outvote it.
 - **Cost.** One flag in the recovery answer, and one more tick for a start beside an empty disk and a partial copy.
-- **What remains.** By reading, a snapshot between a node's write of a new history's term and its first entry passes that term on.

@@ -69,14 +69,30 @@ func (r *recovery) isSelfOutvoted() bool {
 	return isOutvoted(r.getOwnPosition(), r.siblings[0].answer, r.siblings[1].answer)
 }
 
-// hasValidAnswer reports whether peer has answered, and is not outvoted. After an override, this node's disk stands in
-// for a silent or empty third node's: with a term of peer's history, it could no longer outvote peer once that node is back.
+// hasValidAnswer reports whether peer has answered, and is not outvoted.
 func (r *recovery) hasValidAnswer(peer *sibling) bool {
-	own, third := r.getOwnPosition(), r.siblings.getOther(peer).answer
+	return peer.answer != nil && !isOutvoted(peer.answer, r.getOwnPosition(), r.getThirdAnswer(peer))
+}
+
+// getThirdAnswer returns the answer of the sibling that is not peer, or nil. After an override, this node's disk stands
+// in for a silent or empty one: with a term of peer's history, it could no longer outvote peer once that node is back.
+func (r *recovery) getThirdAnswer(peer *sibling) *clusterwire.RecoveryAnswer {
+	third := r.siblings.getOther(peer).answer
 	if r.isOverridden && (third == nil || third.Last.Index == 0) {
-		third = own
+		return r.getOwnPosition()
 	}
-	return peer.answer != nil && !isOutvoted(peer.answer, own, third)
+	return third
+}
+
+// getValidTerm returns candidate's term, or that of its last entry if only its stored term is in a higher history than
+// the other two nodes' terms. A silent node is nil. No log has an entry of that history, so nothing is committed in it,
+// and it can be from before a restore.
+func getValidTerm(candidate, first, second *clusterwire.RecoveryAnswer) uint64 {
+	if first != nil && second != nil && !candidate.IsStarted &&
+		getHistory(candidate.Term) > getHistory(max(candidate.Last.Term, first.Term, second.Term)) {
+		return candidate.Last.Term
+	}
+	return candidate.Term
 }
 
 // isHistoryDisputed reports that only the third node can tell whether this node's or peer's history is the current one.

@@ -137,6 +137,7 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 		IsVolatile: !r.record.isDurable(),
 
 		IsUndisputed: r.isUndisputed(),
+		IsStarted:    r.consensus.isStarted(),
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && (r.isComplete || r.isCoveredByThird(peer))
@@ -253,7 +254,8 @@ func (r *recovery) adoptTerm() error {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
-	term := storedTerm
+	own := r.getOwnPosition()
+	term := getValidTerm(own, r.siblings[0].answer, r.siblings[1].answer)
 	holdsMatches := true
 	areSiblingsConfirmed := !isAnswerMissing && r.areAnswersConfirmed(partner)
 	for _, peer := range r.siblings {
@@ -268,7 +270,7 @@ func (r *recovery) adoptTerm() error {
 			return err
 		}
 		holdsMatches = holdsMatches && isHeld
-		term = max(term, peer.answer.Term)
+		term = max(term, getValidTerm(peer.answer, own, r.getThirdAnswer(peer)))
 	}
 	if isAnswerMissing {
 		term += overrideTermIncrease
@@ -280,7 +282,7 @@ func (r *recovery) adoptTerm() error {
 		// The entries that precede Node.BeginHistory must match none of a discarded log.
 		term += overrideTermIncrease + r.Random.Uint64N(overrideTermIncrease)
 	}
-	if term > storedTerm || vote == raft.None {
+	if term != storedTerm || vote == raft.None {
 		vote = getRaftID(r.Self.NodeIndex)
 	}
 	r.Log.SetVote(term, vote)

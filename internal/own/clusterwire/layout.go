@@ -203,6 +203,7 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.HasNoData)
 	c.CodeBool(&m.IsVolatile)
 	c.CodeBool(&m.IsUndisputed)
+	c.CodeBool(&m.IsStarted)
 }
 
 func (m *ConfirmationQuery) code(c *binenc.Codec) {

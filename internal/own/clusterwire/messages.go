@@ -168,6 +168,8 @@ type RecoveryAnswer struct {
 	IsVolatile bool
 	// IsUndisputed reports that the sender has started Raft, or has both answers and finds no rival to its history.
 	IsUndisputed bool
+	// IsStarted reports that the sender has started Raft, so that Term is not only what its disk says.
+	IsStarted bool
 }
 
 // ChainState is what a node knows about the end of the own chain.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
@@ -455,5 +456,49 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		c.startAll()
 		c.wipeUntilReady(stale)
 		c.checkAcknowledged()
+	}
+}
+
+// The snapshot is of a replaced disk that has taken the cluster's term, but has copied no entry of its history yet.
+func TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory(t *testing.T) {
+	t.Parallel()
+	// The old history is the higher one in about half of the seeds.
+	for seed := range testtool.SelectCaseCount[uint64](18) {
+		c := startCluster(t, seed)
+		_, stale, intact := c.getRoles()
+		intact.appendRecords(3)
+		c.checkAcknowledged()
+		stale.kill()
+		stale.disk.Wipe()
+		stale.start()
+		c.waitUntil("a term", func() bool { return stale.Status().Term > 0 })
+		c.isolate(stale)
+		c.clock.RunFor(time.Second)
+		snapshot := stale.disk.TakeSnapshot()
+		c.links.Heal()
+		c.waitUntilReady()
+		c.raiseTerm(8)
+		laterSnapshot := stale.disk.TakeSnapshot()
+		c.startRestored(nil)
+		c.waitUntilReady()
+		intact.appendRecords(10)
+		c.checkAcknowledged()
+
+		for round, disk := range []*simdisk.Snapshot{snapshot, laterSnapshot} {
+			if stale.kill(); round > 0 || seed%3 > 0 {
+				c.killAll()
+			}
+			stale.disk.Restore(disk)
+			if round == 0 && seed%3 == 2 {
+				stale.start()
+				intact.start()
+				c.clock.RunFor(time.Second)
+				intact.OverrideSiblings()
+				c.clock.RunFor(time.Second)
+			}
+			c.startAll()
+			c.wipeUntilReady(stale)
+			c.checkAcknowledged()
+		}
 	}
 }
