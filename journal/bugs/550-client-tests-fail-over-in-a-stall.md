@@ -2,7 +2,7 @@
 
 - **Found by** the models that develop the project, which paused each test's whole process tree for 1 to 2 s at random moments.
 - **How it showed.** `lace reload` failed with a dial timeout in two end-to-end tests, and four failed with `unavailable` from one node.
-  In the client's `TestConcurrentCallersGetTheirOwnResults` a refusal became `unavailable`. Three set-ups of known issues had the same flaw.
+  In the client's `TestConcurrentCallersGetTheirOwnResults` a refusal became `unavailable`. Five set-ups of known issues had the same flaw, but were not seen to fail.
 - **Cause.** The tests, not the product. They ran commands with the default failover timeout of 500 ms, and took a ready node's first
   answer for final, although a node answers `unavailable` while its siblings are silent. The client's test also killed a node beside
   the calls whose refusal it checks.
