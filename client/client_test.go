@@ -83,8 +83,10 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 	for caller := range callerCount {
 		callers.Go(func() {
 			for i := range appendCount {
+				if i == appendCount/4 {
+					<-refusalsDone // The callers resume together, so the kill hits concurrent batches.
+				}
 				if caller == 0 && i == appendCount/2 {
-					<-refusalsDone
 					cluster.nodes[0].kill()
 				}
 				mustAppend(t, api, fmt.Sprint(caller, "-", i))
