@@ -11,5 +11,6 @@
   from before its merge and a sibling's log (595).
 - **Cost.** A stopped node whose index and manifest have both reverted to before a merge passes too. So does one whose archive has a
   sibling's merged log of the same blocks. Its start rebuilds them, and loses nothing.
-- **What remains.** By reading, a replacement between two of the check's reads of that segment can still fail it. The guide says to
-  repeat the check.
+- **What remains.** A replacement between two of the check's reads of that segment can still fail it with "has a corrupt record". The
+  guide says to repeat the check. `merge_during_check_fails_snapshot.py` reproduces that, and `check_passes_siblings_merged_log.py` the
+  sibling's log.

@@ -14,3 +14,5 @@
   replacement, and all three nodes refused the amendment that they needed (593).
 - **Cost.** A round trip to a sibling per submission. Any other node that has lost both siblings takes an update only after a
   restart.
+- **What remains.** A node that is cut off and still recovering stores an outdated change of governors, which voids its siblings'
+  admission. `recovering_node_voids_siblings_admission.py` reproduces that with a fake replica and real rosters.

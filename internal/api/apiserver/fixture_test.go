@@ -73,6 +73,8 @@ type fakeReplica struct {
 	sharedHeads atomic.Pointer[block.Frontier]
 	// grantedHolderWait sums the timeouts of the calls of AwaitSecondHolder for unconfirmed blocks.
 	grantedHolderWait atomic.Int64
+	// lastUpdate is the argument of the latest call of SubmitUpdate, or nil.
+	lastUpdate atomic.Pointer[[]byte]
 	// beforeFrontier runs before a sibling's frontier is reached.
 	beforeFrontier atomic.Pointer[func(selectsCreator func(block.MemberID) bool)]
 }
@@ -104,7 +106,10 @@ func (r *fakeReplica) AwaitSiblingFrontier(_ context.Context, selectsCreator fun
 	return r.CheckCurrent()
 }
 
-func (r *fakeReplica) SubmitUpdate(_ []byte, done func(error)) { done(nil) }
+func (r *fakeReplica) SubmitUpdate(update []byte, done func(error)) {
+	r.lastUpdate.Store(&update)
+	done(nil)
+}
 
 func (r *fakeReplica) SelectUnconfirmed(ids []block.ID) []block.ID {
 	first := r.unconfirmed.Load()

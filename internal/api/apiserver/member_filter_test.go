@@ -46,7 +46,13 @@ func selectRecords(chain []sequencer.Content, filter sequencer.RecordFilter) seq
 
 // exposeOwnProposal returns the ID of a new own proposal to party.
 func (f *fixture) exposeOwnProposal(party block.MemberID) string {
-	envelope := decision.Envelope{Rule: &decision.Rule{Parties: []block.MemberID{party}, RequiredApprovals: 1}}
+	return f.exposeEnvelope(
+		decision.Envelope{Rule: &decision.Rule{Parties: []block.MemberID{party}, RequiredApprovals: 1}},
+	)
+}
+
+// exposeEnvelope returns the ID of a new own record with envelope as its terms.
+func (f *fixture) exposeEnvelope(envelope decision.Envelope) string {
 	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
 	tags := []block.Tag{{1}}
 	header := f.chains[0].AppendHeader(block.Header{Commitment: record.Commitment(f.network.Members[0].ID), Tags: tags})
