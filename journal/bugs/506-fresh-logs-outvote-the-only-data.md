@@ -17,3 +17,5 @@
 - **Cost.** One more field in the recovery answer.
 - **What remains.** The same override and rollback after a restore, which the manual names as unsafe. Both other disks can then be
   exact copies of the backup. That is also the state after a second restore of it, in which they must outvote the third.
+  The only node with the records asks to be emptied, and they then read as `lost`. The sequencer's
+  `TestOverriddenRestoreSurvivesARollbackBeforeAllAreReady` shows it, and is expected to fail.

@@ -10,4 +10,10 @@
 - **Test.** sequencer `TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory`.
 - **Failed attempts.** None.
 - **Cost.** One flag in the recovery answer.
-- **What remains.** By reading, the term still counts if that disk starts without both answers, on a voucher or an override.
+- **What remains.** The term still counts if that disk starts without both answers. If the old history is the higher one, the cluster
+  returns to it, and a second old disk then destroys the records since the restore, with no alarm. Two expected failures in the
+  sequencer's tests show it. It has not been run on real processes.
+  - On a voucher, with no override: the snapshot is of a paired node's replacement, with its promise and no entry, and it returns while
+    the same two nodes are paired. `TestPartialCopyThatStartsOnAVoucherLosesNoRecord`.
+  - On an override at that node, which the manual names as unsafe. The override raises the term, so the second disk won only after
+    overrides in the old history had raised its term further. `TestPartialCopyThatStartsOnAnOverrideLosesNoRecord`.
