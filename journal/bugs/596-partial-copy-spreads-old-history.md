@@ -7,13 +7,11 @@
 - **Fix.** A stored term is ignored, by its node and by starting siblings, if its history is higher than that of the node's last entry
   and of both siblings' terms. Nothing is committed in such a history, and recovery already allows for a lost term and vote. The term
   of a node that has started Raft always counts, since a rolled-back sibling can have voted for it.
-- **Test.** sequencer `TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory`.
+  A node with such a term does not start on its partner's voucher, but waits for the third answer.
+- **Test.** sequencer `TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory` and `TestPartialCopyThatStartsOnAVoucherLosesNoRecord`.
 - **Failed attempts.** None.
-- **Cost.** One flag in the recovery answer.
-- **What remains.** The term still counts if that disk starts without both answers. If the old history is the higher one, the cluster
-  returns to it, and a second old disk then destroys the records since the restore, with no alarm. Two expected failures in the
-  sequencer's tests show it. It has not been run on real processes.
-  - On a voucher, with no override: the snapshot is of a paired node's replacement, with its promise and no entry, and it returns while
-    the same two nodes are paired. `TestPartialCopyThatStartsOnAVoucherLosesNoRecord`.
-  - On an override at that node, which the manual names as unsafe. The override raises the term, so the second disk won only after
-    overrides in the old history had raised its term further. `TestPartialCopyThatStartsOnAnOverrideLosesNoRecord`.
+- **Cost.** One flag in the recovery answer. A paired node that crashes as it begins a history, before its partner has that term, waits
+  for the third node or an override.
+- **What remains.** The term still counts after an override at that node, which the manual names as unsafe. If the old history is the
+  higher one, the cluster returns to it. A second old disk then destroys the records since the restore, if overrides in the old
+  history had raised its term further. `TestPartialCopyThatStartsOnAnOverrideLosesNoRecord` is expected to fail.

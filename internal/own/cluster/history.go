@@ -96,9 +96,11 @@ func getValidTerm(candidate, first, second *clusterwire.RecoveryAnswer) uint64 {
 }
 
 // isHistoryDisputed reports that only the third node can tell whether this node's or peer's history is the current one.
+// That includes a history that only this node's stored term is in, since getValidTerm needs both answers.
 func (r *recovery) isHistoryDisputed(peer *sibling) bool {
 	own := r.getOwnPosition()
-	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own)
+	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own) ||
+		getHistory(own.Term) > getHistory(max(own.Last.Term, peer.answer.Term))
 }
 
 // mayBeRival reports whether lower has data from a lower history than higher's, while third is empty. Either of the two

@@ -10,8 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
-// Each scenario of this file has a control, and a trigger with which it loses acknowledged records.
-// testdata/known-issues runs the triggers.
+// With an unsafe override, the scenarios of this file lose acknowledged records. testdata/known-issues runs those cases.
 
 func skipKnownIssue(t *testing.T) {
 	t.Helper()
@@ -134,7 +133,7 @@ func TestPartialCopyThatStartsWithBothAnswersLosesNoRecord(t *testing.T) {
 }
 
 func TestPartialCopyThatStartsOnAVoucherLosesNoRecord(t *testing.T) {
-	skipKnownIssue(t)
+	t.Parallel()
 	partialCopyScenario{startsOnVoucher: true}.run(t)
 }
 
