@@ -19,3 +19,5 @@
   exact copies of the backup. That is also the state after a second restore of it, in which they must outvote the third.
   The only node with the records asks to be emptied, and they then read as `lost`. The sequencer's
   `TestOverriddenRestoreSurvivesARollbackBeforeAllAreReady` shows it, and is expected to fail.
+- **Also seen.** Simulator seed 7009942 has that rest without a restore: a restart before the first block begins a history too. The
+  outvoted node asks for an operator, so the seed fails for lack of readiness.
