@@ -3,7 +3,7 @@
 // Without steps, it only analyzes OUTPUT_DIRECTORY again. See journal/where-the-time-goes.md.
 //
 //	go build -o bin/ ./cmd/lace ./cmd/lacebench
-//	go run journal/experiments/where-the-time-goes/*.go OUTPUT_DIRECTORY 30x150 30x600 50x150-tmpfs
+//	go run ./journal/experiments/where-the-time-goes OUTPUT_DIRECTORY 30x150 30x600 50x150-tmpfs
 package main
 
 import (
