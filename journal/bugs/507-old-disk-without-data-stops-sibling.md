@@ -12,3 +12,5 @@
   [509](509-restore-reuses-old-history.md).
 - **Failed attempts.** Letting a confirmed sibling outvote the old disk changed nothing: two restarts withdraw the confirmation.
 - **Cost.** None.
+- **What remains.** The same after a restore of a log without data, whose first term the old disk shares. Seed 7101126 shows it, and
+  `old_disk_without_data_stops_sibling.py` in `testdata/known-issues` is expected to fail.

@@ -91,3 +91,11 @@ func TestRecordsSurviveARollbackAfterAnOverrideAtTheFirstStart(t *testing.T) {
 	t.Parallel()
 	RunSeed(t, 5002088, getLog())
 }
+
+// Seed 7101126 restores an organization that has no block, and later returns a disk from before that restore.
+func TestOldDiskWithoutDataStopsNoSiblingAfterARestore(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	RunSeed(t, 7101126, getLog())
+}
