@@ -108,21 +108,24 @@ func (s *blockService) GetWitnesses(
 	var eligible, others []block.MemberID
 	var tracker *witness.Tracker
 	_, err = s.waitUntil(ctx, deadline, selectAllCreators, func() (_ bool, err error) {
-		// A member that is barred during the wait stops counting, also as a path, so the search starts again.
-		if latest := s.listEligibleWitnesses(); tracker == nil || !slices.Equal(latest, eligible) {
-			eligible = latest
-			others = slices.DeleteFunc(slices.Clone(latest), func(id block.MemberID) bool { return id == target.ID.Creator })
-			if int(request.GetMinCount()) > len(others) {
-				return false, connect.Errorf(connect.CodeFailedPrecondition,
-					"min_count is %d, but only %d members can witness the block", request.GetMinCount(), len(others))
+		// A member that is barred during the wait or the search stops counting, also as a path, so the search starts again.
+		for isSearched := false; ; isSearched = true {
+			if latest := s.listEligibleWitnesses(); tracker == nil || !slices.Equal(latest, eligible) {
+				eligible = latest
+				others = slices.DeleteFunc(slices.Clone(latest), func(id block.MemberID) bool { return id == target.ID.Creator })
+				if int(request.GetMinCount()) > len(others) {
+					return false, connect.Errorf(connect.CodeFailedPrecondition,
+						"min_count is %d, but only %d members can witness the block", request.GetMinCount(), len(others))
+				}
+				if tracker, err = witness.NewTracker(s.view, target.ID, eligible); err != nil {
+					return false, err
+				}
+			} else if isSearched {
+				return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 			}
-			if tracker, err = witness.NewTracker(s.view, target.ID, eligible); err != nil {
-				return false, err
-			}
+			// A tracker has large buffers while it reads the log.
+			err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
 		}
-		// A tracker has large buffers while it reads the log.
-		err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
-		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})
 	response := &lacev1.GetWitnessesResponse{
 		EligibleCount: uint32(len(others)),
