@@ -77,8 +77,6 @@ func (c *connection) IsFull() bool {
 	return queued+len(c.unsent) >= fullQueueBytes || c.blockedFlushCount >= maxBlockedFlushCount && queued > 0
 }
 
-func (c *connection) mayReceive() bool { return !c.isClosed && !c.IsFull() }
-
 func (c *connection) flush() {
 	if len(c.unsent) == 0 {
 		return

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -49,8 +50,8 @@ func TestRepairOfALostArchiveWaitsForItWhileTheDiskIsNearlyFull(t *testing.T) {
 	testnetwork.Must(0, n.disk.FS().MkdirAll("archive", 0o700))
 	isArchiveBehind = true
 	m.start(n)
-	n.restorer.space = &diskspace.Budget{}
-	n.restorer.space.SetMeasurement(diskspace.Measurement{AvailableBytes: blockstore.DefaultSegmentBytes})
+	n.maintainer.Space = &diskspace.Budget{}
+	n.maintainer.Space.SetMeasurement(diskspace.Measurement{AvailableBytes: blockstore.DefaultSegmentBytes})
 	if count := len(n.store.Damage()); count < 10 {
 		t.Fatalf("%d segments are lost, expected at least 10", count)
 	}
@@ -73,10 +74,10 @@ func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
 		n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
 		m.cutPower(n)
 		m.start(n)
-		n.restorer.space = &diskspace.Budget{}
-		n.restorer.space.SetMeasurement(diskspace.Measurement{AvailableBytes: availableBytes})
+		n.maintainer.Space = &diskspace.Budget{}
+		n.maintainer.Space.SetMeasurement(diskspace.Measurement{AvailableBytes: availableBytes})
 		// A catch-up overloads the node, and leaves its indexes behind.
-		n.restorer.isOverloaded = func() bool { return true }
+		n.maintainer.IsOverloaded = func() bool { return true }
 		n.store.Durable().NewArchiveHold()
 	}
 	m.RunFor(time.Second)
@@ -116,6 +117,8 @@ func TestMoverChangesTheArchiveOnlyWhileASiblingCountsTheNode(t *testing.T) {
 	}
 }
 
+const scrubInterval = maintenance.ScrubInterval
+
 // RunsKnownIssues also serves the external tests.
 var RunsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
 
@@ -132,8 +135,8 @@ func runFullNode(t *testing.T, existingPath string) *node {
 		m.RunFor(50 * time.Millisecond)
 	}
 	testnetwork.Must(0, durable.ReplaceFile(n.disk.FS(), existingPath, []byte("successor")))
-	n.restorer.space = &diskspace.Budget{}
-	n.restorer.space.SetMeasurement(diskspace.Measurement{IsLow: true})
+	n.maintainer.Space = &diskspace.Budget{}
+	n.maintainer.Space.SetMeasurement(diskspace.Measurement{IsLow: true})
 	m.RunFor(3 * scrubInterval)
 	return n
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
@@ -96,7 +97,7 @@ type Replica struct {
 	fetcher    *catchup.Fetcher
 	server     *catchup.Server
 	syncer     *syncer
-	restorer   *restorer
+	maintainer *maintenance.Maintainer
 	freshness  *freshnessTracker
 	recovery   *recovery
 	ownChain   *ownChainReports
@@ -200,18 +201,7 @@ func (r *Replica) createComponents() {
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
 		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),
 	}
-	r.restorer = &restorer{
-		loop: loop, store: store, registry: r.registry, table: r.table, links: r.links, logger: logger,
-		// Pending ranges may point into what was restored.
-		onRestored:    func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
-		onFailure:     r.fail,
-		isOverloaded:  r.IsOverloaded,
-		isLowOnSpace:  r.isLowOnSpace,
-		space:         r.options.Space,
-		ownsNodeIndex: func() bool { return r.secondHolders.hasCountedLink() || r.recovery.isAlone.Load() },
-	}
-	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
-	store.OnMissingHash(r.hashes.postFetch)
+	r.createMaintainer()
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }

@@ -143,7 +143,7 @@ func (r *Replica) collectCounters() Counters {
 	counters.Failovers = r.table.FailoverCount
 	counters.Fetches = r.fetcher.FetchCount
 	counters.InvalidFrames = r.links.violationCount
-	counters.RestoredRanges = r.restorer.restoredCount
+	counters.RestoredRanges = r.maintainer.GetRestoredCount()
 	counters.Syncs = r.syncer.syncCount
 	return counters
 }

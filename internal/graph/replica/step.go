@@ -106,8 +106,7 @@ func (r *Replica) runHeartbeat() {
 	}
 	r.forks.convictStoredForks()
 	r.forks.repeatDeferredComparisons()
-	r.restorer.restoreDamage()
-	r.restorer.scrub()
+	r.maintainer.RunHeartbeat()
 	r.hashes.retryOverdue()
 	r.ownHolders.askPeers()
 	// A node that loses both siblings can then still list all but its newest blocks.
@@ -262,9 +261,9 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		}
 		r.holders.handleAnswer(sender, message)
 	case *wire.RestoreRequest:
-		r.restorer.serveRestore(sender, message)
+		r.maintainer.ServeRestore(maintenanceNeighbor{r, sender}, message)
 	case *wire.RestoreReply:
-		r.restorer.handleRestoreReply(sender, message)
+		r.maintainer.HandleRestoreReply(maintenanceNeighbor{r, sender}, message)
 		r.hashes.handleReply(sender, message)
 	default:
 		return sender.neighbor.Handle(message, now)

@@ -1,0 +1,118 @@
+package maintenance
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+const (
+	// ScrubInterval starts a round. The scrub reads 70 GB, two billion blocks, in about two days. It pauses between
+	// the jobs of a round, because on one core live ranges wait for a job.
+	ScrubInterval = 10 * time.Second
+	scrubJobCount = 16
+	scrubJobBytes = 256 << 10
+	scrubJobPause = 40 * time.Millisecond
+	// deviceScrubInterval spares the disk of a small graph, whose passes follow each other closely.
+	deviceScrubInterval = 10 * time.Minute
+	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, up to blockstore.MaxMergeDelay. At
+	// peak it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
+	busyBlocksPerSecond = 22_500
+)
+
+// scheduler paces the merging, moving and scrubbing of segments.
+type scheduler struct {
+	*Options
+	isCompacting, isScrubbing, isMoving  bool
+	nextScrub, nextDeviceScrub, nextMove time.Time
+}
+
+// compact runs the store's compaction steps, with a pause after each, until none is left. An overloaded node runs
+// one per heartbeat.
+func (s *scheduler) compact() {
+	var hasMore bool
+	var err error
+	settings, now := s.Registry.State().Roster.Settings(), s.Loop.Now()
+	mergeBefore := now
+	if s.GetMeshRate() >= busyBlocksPerSecond || s.IsOverloaded() {
+		mergeBefore = now.Add(-blockstore.MaxMergeDelay)
+	}
+	s.isCompacting = true
+	s.Loop.Offload(func() { hasMore, err = s.Store.Compact(settings, mergeBefore) }, func() {
+		if err != nil {
+			s.Logger.Error("compacting the block store failed", "error", err)
+		}
+		s.isCompacting = hasMore && err == nil && !s.IsOverloaded() && s.mayCopySegment()
+		if s.isCompacting {
+			s.Loop.PostAfter(scrubJobPause, s.compact)
+		}
+	})
+}
+
+func (s *scheduler) startDueJobs() {
+	if !s.isCompacting && s.mayCopySegment() {
+		s.compact()
+	}
+	now := s.Loop.Now()
+	if !s.isMoving && (!now.Before(s.nextMove) || s.mustFreeSpace() && s.Store.ArchiveErr() == nil) {
+		s.moveSegments()
+	}
+	if s.isScrubbing || now.Before(s.nextScrub) {
+		return
+	}
+	if !now.Before(s.nextDeviceScrub) {
+		s.nextDeviceScrub = now.Add(deviceScrubInterval)
+		s.Store.RequestDeviceScrub()
+	}
+	s.isScrubbing, s.nextScrub = true, now.Add(ScrubInterval)
+	s.runScrubJobs(scrubJobCount)
+}
+
+// moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
+// the archive may be slow.
+func (s *scheduler) moveSegments() {
+	ownsNodeIndex := s.OwnsNodeIndex()
+	if !ownsNodeIndex && !s.mustFreeSpace() {
+		s.isMoving = false
+		return
+	}
+	var hasMoved bool
+	var err error
+	s.isMoving, s.nextMove = true, s.Loop.Now().Add(ScrubInterval)
+	mayUnpack, archive := s.mayCopySegment(), s.Store.Archive
+	if !ownsNodeIndex {
+		// Without a free byte, the node cannot record the process that its siblings are to count.
+		mayUnpack, archive = false, s.Store.ArchiveWithoutReplacing
+	} else if s.mustFreeSpace() {
+		archive = s.Store.ArchiveDespiteHolds
+	}
+	s.Loop.Offload(func() {
+		if mayUnpack {
+			hasMoved, err = s.Store.Unpack()
+		}
+		if !hasMoved && err == nil {
+			hasMoved, err = archive()
+		}
+	}, func() {
+		if err != nil {
+			s.Logger.Error("unpacking or archiving a segment failed", "error", err)
+		}
+		s.isMoving = hasMoved && (!s.IsOverloaded() || s.mustFreeSpace())
+		if s.isMoving {
+			s.Loop.PostAfter(scrubJobPause, s.moveSegments)
+		}
+	})
+}
+
+func (s *scheduler) runScrubJobs(count int) {
+	var err error
+	s.Loop.Offload(func() { err = s.Store.Scrub(scrubJobBytes) }, func() {
+		if err != nil {
+			s.Logger.Error("scrubbing the block store failed", "error", err)
+		}
+		s.isScrubbing = err == nil && count > 1 && !s.IsOverloaded()
+		if s.isScrubbing {
+			s.Loop.PostAfter(scrubJobPause, func() { s.runScrubJobs(count - 1) })
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+func (r *Replica) createMaintainer() {
+	loop := r.options.Loop
+	r.maintainer = maintenance.New(&maintenance.Options{
+		Loop: loop, Store: r.options.Store, Registry: r.registry, Logger: r.options.Logger, Space: r.options.Space,
+		ListNeighbors: r.listMaintenanceNeighbors,
+		GetMeshRate:   r.table.GetMeshRate,
+		IsOverloaded:  r.IsOverloaded,
+		IsLowOnSpace:  r.isLowOnSpace,
+		OwnsNodeIndex: func() bool { return r.secondHolders.hasCountedLink() || r.recovery.isAlone.Load() },
+		// Pending ranges may point into what was restored.
+		OnRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
+		OnFailure:  r.fail,
+	})
+	r.hashes = &hashFetcher{loop: loop, store: r.options.Store, links: r.links, drainGate: r.maintainer.OnRestored}
+	r.options.Store.OnMissingHash(r.hashes.postFetch)
+}
+
+func (r *Replica) listMaintenanceNeighbors() (siblings, peers []maintenance.Neighbor) {
+	for _, open := range r.links.open {
+		if open.neighbor.IsSibling() {
+			siblings = append(siblings, maintenanceNeighbor{r, open})
+		} else {
+			peers = append(peers, maintenanceNeighbor{r, open})
+		}
+	}
+	return siblings, peers
+}
+
+// maintenanceNeighbor implements maintenance.Neighbor.
+type maintenanceNeighbor struct {
+	replica *Replica
+	*connection
+}
+
+func (n maintenanceNeighbor) Peer() network.Peer { return n.link.Peer() }
+func (n maintenanceNeighbor) IsSibling() bool    { return n.neighbor.IsSibling() }
+func (n maintenanceNeighbor) IsClosed() bool     { return n.isClosed }
+
+func (n maintenanceNeighbor) QueuedBytes() int {
+	queued, _ := n.link.QueuedBytes()
+	return queued
+}
+
+func (n maintenanceNeighbor) SendNow(message wire.Message) {
+	n.Send(message)
+	n.flush()
+}
+
+func (n maintenanceNeighbor) IsKnownToLack(id block.ID) bool {
+	creator, isKnown := n.replica.table.FindCreator(id.Creator)
+	return isKnown && n.hasReceivedState &&
+		(n.replica.IsBarred(id.Creator) || n.neighbor.Advertised(creator) < id.Sequence)
+}
