@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
 )
 
 // Codec appends fields to a buffer or, when decoding, reads them. A message
@@ -15,6 +17,9 @@ type Codec struct {
 	// Input has the unread bytes and the first error of decoding.
 	Input      Reader
 	IsDecoding bool
+	// Version is that of the link. A layout codes a later field only from the version that has added it, so the field's
+	// zero value must mean the earlier behavior.
+	Version protocol.Version
 }
 
 // CodeInteger codes a varint.

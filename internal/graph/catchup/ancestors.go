@@ -102,9 +102,7 @@ func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 		return true
 	case len(step.Missing) > 0:
 		current.resolution.isAwaitingReply = true
-		source.link.Send(
-			wire.Append(nil, &wire.AncestorRequest{FetchID: current.id, Blocks: step.Missing, Depth: step.Depth}),
-		)
+		wire.Send(source.link, &wire.AncestorRequest{FetchID: current.id, Blocks: step.Missing, Depth: step.Depth})
 		return true
 	}
 	finished := current.resolution
@@ -215,7 +213,7 @@ func (s *Server) serveAncestors() (isWaiting bool) {
 	s.isReadingAncestors = true
 	s.loop.Offload(func() {
 		ranges := ancestry.ReadChains(s.view, request.message.Blocks, request.message.Depth, wire.MaxRestoredRangeCount)
-		request.link.SendBulk(wire.Append(nil, &wire.AncestorReply{FetchID: request.message.FetchID, Ranges: ranges}))
+		wire.SendBulk(request.link, &wire.AncestorReply{FetchID: request.message.FetchID, Ranges: ranges})
 	}, func() {
 		s.isReadingAncestors = false
 		s.serveAncestors()

@@ -112,7 +112,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
 		request.Limits = f.listLimits(source)
 	}
-	source.link.SendBulk(wire.Append(nil, request))
+	wire.SendBulk(source.link, request)
 }
 
 func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Time) int64 {
@@ -323,11 +323,12 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	if f.options.Table.IsCongested(f.options.Loop.Now()) {
 		packCount = congestedPacksPerWindow
 	}
-	source.link.Send(wire.Append(nil, &wire.FetchCredit{
+	wire.Send(source.link, &wire.FetchCredit{
 		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packCount),
-		// A second request would leave the node idle until a busy source answers it.
+
 		IsRenewal: source.neighbor.Lead() >= backlogBlockCount,
-	}))
+	})
+
 }
 
 // computeWindow returns the window after a useful pack of packBytes.
@@ -373,7 +374,7 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	source.dropFetch()
 	if !current.hasEnded {
 		source.staleCredit = min(source.staleCredit+max(current.credit, 0), maxInitialWindowBytes)
-		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
+		wire.Send(source.link, &wire.FetchCancel{FetchID: current.id})
 	}
 	if current.isUseful && (current.hasEnded || current.hasRefused) {
 		source.failureCount = 0

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -16,12 +17,12 @@ import (
 const fragmentBytes = 60 << 10
 
 // splitPack returns the frames of one pack.
-func splitPack(fetchID uint64, data []byte) (frames []packFrame) {
+func splitPack(version protocol.Version, fetchID uint64, data []byte) (frames []packFrame) {
 	for ; len(data) > fragmentBytes; data = data[fragmentBytes:] {
 		fragment := &wire.PackFragment{FetchID: fetchID, Data: data[:fragmentBytes]}
-		frames = append(frames, packFrame{data: wire.Append(nil, fragment), credit: fragmentBytes})
+		frames = append(frames, packFrame{data: wire.Append(nil, version, fragment), credit: fragmentBytes})
 	}
-	last := wire.Append(nil, &wire.Pack{FetchID: fetchID, Data: data})
+	last := wire.Append(nil, version, &wire.Pack{FetchID: fetchID, Data: data})
 	return append(frames, packFrame{data: last, credit: computePackCredit(len(data)), endsPack: true})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/equivocation"
 	"github.com/salvora/blocklace/internal/graph/pack"
@@ -95,7 +96,7 @@ func (s *Server) selectParts(
 		}
 		selected := &part{scanner: scanner}
 		if relayed != nil {
-			selected = &part{isBuilt: true, frames: splitPack(current.request.FetchID, relayed)}
+			selected = &part{isBuilt: true, frames: splitPack(current.link.Version(), current.request.FetchID, relayed)}
 		}
 		parts = append(parts, selected)
 	}
@@ -103,7 +104,9 @@ func (s *Server) selectParts(
 }
 
 // buildFrames returns the packs of a part. It runs off the loop.
-func (s *Server) buildFrames(scanner *blockstore.Scanner, fetchID uint64) (frames []packFrame, err error) {
+func (s *Server) buildFrames(
+	scanner *blockstore.Scanner, version protocol.Version, fetchID uint64,
+) (frames []packFrame, err error) {
 	builder := pack.NewBuilder(scanner, s.settings)
 	defer builder.Release()
 	var data []byte
@@ -114,7 +117,7 @@ func (s *Server) buildFrames(scanner *blockstore.Scanner, fetchID uint64) (frame
 		} else if err != nil {
 			return frames, err
 		}
-		frames = append(frames, splitPack(fetchID, data)...)
+		frames = append(frames, splitPack(version, fetchID, data)...)
 	}
 }
 
@@ -171,6 +174,6 @@ func (s *Server) sendConflict(link network.Link, id block.ID) (isSent bool) {
 	if err != nil || conflict == nil {
 		return false
 	}
-	link.SendBulk(wire.Append(nil, &wire.Conflict{Attestation: *conflict}))
+	wire.SendBulk(link, &wire.Conflict{Attestation: *conflict})
 	return true
 }

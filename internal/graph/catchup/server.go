@@ -211,7 +211,7 @@ func (r *response) sendFrames(clock uint64) error {
 			r.credit -= first.frames[0].credit
 			r.link.SendBulk(first.frames[0].data)
 			if first.frames[0].endsPack {
-				r.link.SendBulk(wire.Append(nil, &wire.Clock{Milliseconds: clock, IsBulk: true}))
+				wire.SendBulk(r.link, &wire.Clock{Milliseconds: clock, IsBulk: true})
 			}
 			first.frames[0], first.frames = packFrame{}, first.frames[1:]
 		}
@@ -232,7 +232,7 @@ func (s *Server) endResponse(current *response, cause error) {
 		s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", cause)
 	}
 	s.removeResponse(current.link)
-	current.link.SendBulk(wire.Append(nil, end))
+	wire.SendBulk(current.link, end)
 }
 
 func (s *Server) startSelection(current *response, count int) {
@@ -253,7 +253,9 @@ func (s *Server) startBuild(current *response, built *part) {
 	built.scanner = nil
 	s.startJob(
 		current,
-		func() { built.frames, built.err = s.buildFrames(scanner, current.request.FetchID) },
+		func() {
+			built.frames, built.err = s.buildFrames(scanner, current.link.Version(), current.request.FetchID)
+		},
 		func() { built.isBuilt = true },
 	)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -37,12 +38,14 @@ type recordingLink struct {
 	advertised map[block.MemberID]uint64
 }
 
+func (*recordingLink) Version() protocol.Version { return protocol.Current }
+
 func (l *recordingLink) Peer() network.Peer { return network.Peer{} }
 
 func (l *recordingLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 
 func (l *recordingLink) SendBulk(frame []byte) {
-	message, _, _ := wire.Decode(frame)
+	message, _, _ := wire.Decode(frame, protocol.Current)
 	switch message := message.(type) {
 	case *wire.Pack:
 		l.packs, l.fragments = append(l.packs, append(l.fragments, message.Data...)), nil

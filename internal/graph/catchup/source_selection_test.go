@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -14,6 +15,8 @@ import (
 )
 
 type silentLink struct{ network.Link }
+
+func (silentLink) Version() protocol.Version { return protocol.Current }
 
 func (silentLink) Peer() network.Peer       { return network.Peer{Member: block.MemberID{2}} }
 func (silentLink) IsStandby() bool          { return false }

@@ -55,7 +55,7 @@ type documentLink struct {
 	openedAt, heardAt time.Time
 }
 
-func (l *documentLink) Send(message wire.Message) { l.Link.Send(wire.Append(nil, message)) }
+func (l *documentLink) Send(message wire.Message) { wire.Send(l.Link, message) }
 
 func (l *documentLink) IsFull() bool {
 	queued, _ := l.QueuedBytes()
@@ -144,7 +144,7 @@ func (l *documentLink) exchangeDocuments(budget *timebudget.Budget, getTime func
 		if queued, _ := l.QueuedBytes(); queued > maxUnreadBytes {
 			return fmt.Errorf("the peer has left %d bytes unread", queued)
 		}
-		message, rest, err := wire.Decode(l.unread)
+		message, rest, err := wire.Decode(l.unread, l.Version())
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -245,6 +246,8 @@ type unreadLink struct {
 	queuedBytes int
 }
 
+func (*unreadLink) Version() protocol.Version { return protocol.Current }
+
 func (l *unreadLink) Receive() []byte                   { return l.frame }
 func (l *unreadLink) Send(frame []byte)                 { l.queuedBytes += len(frame) }
 func (l *unreadLink) QueuedBytes() (live int, bulk int) { return l.queuedBytes, 0 }
@@ -253,7 +256,7 @@ func (l *unreadLink) RoundTrip() time.Duration          { return 0 }
 func TestDocumentLinkClosesIfItsRequestsStayUnread(t *testing.T) {
 	registry, _ := openRegistry(t)
 	keys := slices.Repeat([]wire.DocumentKey{{Kind: wire.RosterUpdate}}, wire.MaxDocumentKeyCount)
-	peer := &unreadLink{frame: wire.Append(nil, &wire.DocumentOffer{Keys: keys})}
+	peer := &unreadLink{frame: wire.Append(nil, protocol.Current, &wire.DocumentOffer{Keys: keys})}
 	link := &documentLink{Link: peer}
 	link.exchange = registry.NewExchange(link)
 	for link.exchangeDocuments(registry.NewDocumentLinks().budget, time.Now) == nil {

@@ -40,7 +40,7 @@ func (q *anchorQueries) askSiblings(anchors []wire.Anchor, done func(isAbsent bo
 	siblings, _ := q.links.partition()
 	for _, sibling := range siblings {
 		if !sibling.isClosed && !sibling.IsFull() {
-			sibling.link.Send(wire.Append(nil, &wire.AnchorQuery{Serial: serial, Anchors: anchors}))
+			wire.Send(sibling.link, &wire.AnchorQuery{Serial: serial, Anchors: anchors})
 		}
 	}
 	q.open[serial] = &anchorQuery{done: done}
@@ -77,6 +77,6 @@ func (q *anchorQueries) handleQuery(sender *connection, query *wire.AnchorQuery)
 	sender.isReadingAnchors = true
 	q.loop.Offload(func() {
 		answer := &wire.AnchorAnswer{Serial: query.Serial, IsAbsent: slices.ContainsFunc(query.Anchors, isAbsent)}
-		sender.link.Send(wire.Append(nil, answer))
+		wire.Send(sender.link, answer)
 	}, func() { sender.isReadingAnchors = false })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -239,7 +240,7 @@ func TestRecoveryRegainsTheSiblingsDocumentsAndForks(t *testing.T) {
 	fork.Extend(1)
 	proof := &block.EquivocationProof{First: m.chains[1].Attest(1, 1), Second: fork.Attest(1, 1)}
 	document := &wire.Document{Kind: wire.EquivocationProof, Encoding: proof.AppendEncoding(nil)}
-	m.inject(offender, 0, wire.Append(nil, document))
+	m.inject(offender, 0, wire.Append(nil, protocol.Current, document))
 	m.RunFor(time.Second)
 	m.isolate(0)
 	m.cutPower(wiped)

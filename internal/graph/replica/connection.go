@@ -65,7 +65,7 @@ type connection struct {
 
 // Send implements wire.Outbox.
 func (c *connection) Send(message wire.Message) {
-	c.unsent = wire.Append(c.unsent, message)
+	c.unsent = wire.Append(c.unsent, c.link.Version(), message)
 	if len(c.unsent) >= splitFrameBytes {
 		c.flush()
 	}
@@ -130,7 +130,7 @@ func (c *connection) readMessage() (message wire.Message, size int, err error) {
 		c.unread = nil
 		return nil, 0, nil
 	}
-	message, c.unread, err = wire.Decode(c.unread)
+	message, c.unread, err = wire.Decode(c.unread, c.link.Version())
 	// A pack waits in memory, and its credit covers only its own bytes.
 	if 2*size < c.frameBytes {
 		switch received := message.(type) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -194,10 +195,10 @@ func TestForkOfArchivedBlocksIsProvedWithoutAReadOnTheLoop(t *testing.T) {
 			m, archiving := newSlowArchiveMesh(t)
 			chain, sender := m.chains[1], m.getNode(2, 0)
 			m.inject(sender, 0, encodeRange(chain.SignRange(1001, 1200)))
-			m.inject(sender, 0, wire.Append(nil, &wire.Heads{IDs: []block.ID{chain.IDAt(2100)}}))
+			m.inject(sender, 0, wire.Append(nil, protocol.Current, &wire.Heads{IDs: []block.ID{chain.IDAt(2100)}}))
 			fork := chain.Fork(300)
 			fork.Extend(10, m.chains[2].Extend(1).LastID())
-			m.inject(sender, 0, wire.Append(nil, createMessage(fork)))
+			m.inject(sender, 0, wire.Append(nil, protocol.Current, createMessage(fork)))
 			m.RunFor(10 * time.Second)
 			if !archiving[0].IsBarred(chain.Head().Creator) {
 				t.Error("the creator is not convicted")

@@ -57,7 +57,7 @@ func (q *holderQueries) sendQuery(message wire.HolderQuery, handleAnswer HolderA
 	for _, peer := range peers {
 		if member := peer.link.Peer().Member; !peer.isClosed && !peer.IsFull() && !slices.Contains(query.awaited, member) {
 			query.awaited = append(query.awaited, member)
-			peer.link.Send(wire.Append(nil, &message))
+			wire.Send(peer.link, &message)
 		}
 	}
 	q.open[serial] = query
@@ -98,7 +98,7 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 		if query.NeedsSecondHolder {
 			q.denyUnconfirmed(query.Blocks, answer.AreDurable)
 		}
-		sender.link.Send(wire.Append(nil, answer))
+		wire.Send(sender.link, answer)
 	}, func() {
 		sender.holderQueries = slices.Delete(sender.holderQueries, 0, 1)
 		if len(sender.holderQueries) > 0 && !sender.isClosed {

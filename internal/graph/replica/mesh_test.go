@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -187,5 +188,5 @@ func (m *mesh) inject(from *node, organization int, frame []byte) {
 }
 
 func encodeRange(signed *block.HashedRange) []byte {
-	return wire.Append(nil, &wire.Range{Range: signed.Range})
+	return wire.Append(nil, protocol.Current, &wire.Range{Range: signed.Range})
 }

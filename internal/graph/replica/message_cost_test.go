@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -38,7 +39,7 @@ func (l *recordingLink) Send(frame []byte) {
 	}
 	for frame = slices.Clone(frame); len(frame) > 0; {
 		var message wire.Message
-		message, frame, _ = wire.Decode(frame)
+		message, frame, _ = wire.Decode(frame, protocol.Current)
 		l.sent = append(l.sent, message)
 	}
 }
@@ -110,7 +111,7 @@ func (f *costFixture) openLink(handler network.Handler, memberIndex int) *record
 
 func (f *costFixture) sendMessages(link *recordingLink, messages ...wire.Message) {
 	for _, message := range messages {
-		link.frames = append(link.frames, wire.Append(nil, message))
+		link.frames = append(link.frames, wire.Append(nil, protocol.Current, message))
 	}
 	f.node.HandleReadable(link)
 }
@@ -304,7 +305,7 @@ func listMessageCases() []messageCase {
 // listDefaultCases returns a message with zeros in all fields for each type whose encoding allows that.
 func listDefaultCases() (cases []messageCase) {
 	for messageType := range byte(255) {
-		if message, _, err := wire.Decode(append([]byte{messageType}, make([]byte, 100)...)); err == nil {
+		if message, _, err := wire.Decode(append([]byte{messageType}, make([]byte, 100)...), protocol.Current); err == nil {
 			name := reflect.TypeOf(message).Elem().Name() + "/zero"
 			cases = append(cases, messageCase{name: name, build: func(*costFixture) wire.Message { return message }})
 		}
@@ -496,8 +497,8 @@ func TestWaitingPackDoesNotKeepTheRestOfItsFrame(t *testing.T) {
 	chain.Extend(1)
 	chain.RotateKey()
 	padding := &wire.Document{Kind: wire.EquivocationProof, Encoding: f.forgeProof().AppendEncoding(nil)}
-	frame := wire.Append(nil, padding)
-	frame = wire.Append(slices.Repeat(frame, paddingBytes/len(frame)), encodePack(chain.Extend(1).Range))
+	frame := wire.Append(nil, protocol.Current, padding)
+	frame = wire.Append(slices.Repeat(frame, paddingBytes/len(frame)), protocol.Current, encodePack(chain.Extend(1).Range))
 	startBytes := testtool.GetLiveHeapBytes()
 	for range packCount {
 		link.frames = append(link.frames, slices.Clone(frame))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -38,7 +39,8 @@ func (p *tricklingPeer) HandleOpen(link network.Link) {
 		progress.Entries = append(progress.Entries, wire.ProgressEntry{Creator: index, Increase: 3000})
 		routes.Entries = append(routes.Entries, wire.RouteEntry{Creator: index})
 	}
-	link.Send(wire.Append(wire.Append(wire.Append(nil, &members), &progress), &routes))
+	frame := wire.Append(wire.Append(nil, protocol.Current, &members), protocol.Current, &progress)
+	link.Send(wire.Append(frame, protocol.Current, &routes))
 }
 
 func (p *tricklingPeer) HandleClose(link network.Link) { delete(p.fetches, link) }
@@ -47,7 +49,7 @@ func (p *tricklingPeer) HandleReadable(link network.Link) {
 	for frame := link.Receive(); frame != nil; frame = link.Receive() {
 		for len(frame) > 0 {
 			var message wire.Message
-			message, frame, _ = wire.Decode(frame)
+			message, frame, _ = wire.Decode(frame, protocol.Current)
 			switch message := message.(type) {
 			case *wire.FetchRequest:
 				started := &tricklingFetch{id: message.FetchID, credit: int64(message.Credit)}
@@ -73,7 +75,7 @@ func (p *tricklingPeer) sendPacks() {
 		if open := p.fetches[link]; open != nil && open.credit > 0 {
 			signed := p.chain.SignRange(open.sentSequence+1, min(open.sentSequence+256, p.chain.Head().Sequence))
 			open.sentSequence, open.credit = signed.Last(), open.credit-minPackCredit
-			link.SendBulk(wire.Append(nil, &wire.Pack{FetchID: open.id, Data: signed.AppendEncoding(nil)}))
+			link.SendBulk(wire.Append(nil, protocol.Current, &wire.Pack{FetchID: open.id, Data: signed.AppendEncoding(nil)}))
 		}
 	}
 }

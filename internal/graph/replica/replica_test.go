@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testtool"
@@ -139,7 +140,8 @@ func TestInvalidInputClosesTheLinkAndChangesNothing(t *testing.T) {
 		},
 		"proof without a conflict": func(m *mesh) []byte {
 			proof := block.EquivocationProof{First: m.chains[2].Attest(1, 5), Second: m.chains[2].Attest(3, 9)}
-			return wire.Append(nil, &wire.Document{Kind: wire.EquivocationProof, Encoding: proof.AppendEncoding(nil)})
+			document := &wire.Document{Kind: wire.EquivocationProof, Encoding: proof.AppendEncoding(nil)}
+			return wire.Append(nil, protocol.Current, document)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

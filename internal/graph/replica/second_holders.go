@@ -231,11 +231,11 @@ func (h *secondHolders) sendQueries(siblings ...*connection) {
 	h.queue = append(slices.Delete(h.queue, 0, count), ids...)
 	h.mutex.Unlock()
 	queries := slices.Collect(slices.Chunk(ids, wire.MaxHolderQueryCount))
-	var frame []byte
-	for _, blocks := range queries {
-		frame = wire.Append(frame, &wire.HolderQuery{Blocks: blocks})
-	}
 	for _, sibling := range siblings {
+		var frame []byte
+		for _, blocks := range queries {
+			frame = wire.Append(frame, sibling.link.Version(), &wire.HolderQuery{Blocks: blocks})
+		}
 		sibling.secondHolder.asked, sibling.secondHolder.hasNewRequest = queries, false
 		sibling.link.Send(frame)
 	}

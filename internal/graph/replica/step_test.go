@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
@@ -72,6 +73,8 @@ type scriptedLink struct {
 	receive func() []byte
 }
 
+func (*scriptedLink) Version() protocol.Version { return protocol.Current }
+
 func (l *scriptedLink) Peer() network.Peer            { return l.peer }
 func (l *scriptedLink) ProcessID() uint64             { return 0 }
 func (l *scriptedLink) IsStandby() bool               { return false }
@@ -115,7 +118,7 @@ func startManualReplicaOn(
 func TestEndlessBacklogDoesNotAccumulateSteps(t *testing.T) {
 	consortium := testnetwork.New(1, 2)
 	node, loop, _ := startManualReplica(t, consortium, 0)
-	frame := wire.Append(nil, &wire.Range{Range: consortium.Members[1].NewChain().Extend(1).Range})
+	frame := wire.Append(nil, protocol.Current, &wire.Range{Range: consortium.Members[1].NewChain().Extend(1).Range})
 	link := &scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}}
 	link.receive = func() []byte {
 		node.HandleReadable(link)
@@ -141,7 +144,7 @@ func TestStepThatEndsDuringAnFsyncDoesNotWaitForTheNextStep(t *testing.T) {
 	}
 	node.HandleOpen(link)
 	for range 2200 / 50 {
-		frame = wire.Append(frame, &wire.Range{Range: chain.Extend(1).Range})
+		frame = wire.Append(frame, protocol.Current, &wire.Range{Range: chain.Extend(1).Range})
 		node.HandleReadable(link)
 		loop.runFor(50)
 	}
@@ -163,7 +166,7 @@ func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
 	}
 	node.HandleOpen(sibling)
 	send := func(signed block.Range) {
-		frame = wire.Append(nil, &wire.Range{Range: signed})
+		frame = wire.Append(nil, protocol.Current, &wire.Range{Range: signed})
 		node.HandleReadable(sibling)
 	}
 	own, foreign := consortium.Members[0].NewChain(), consortium.Members[1].NewChain()
@@ -209,10 +212,10 @@ func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 				if index == rangeCount/2 && name == "open from the eleventh" {
 					tips = append(tips, absent)
 				}
-				frame = wire.Append(frame, &wire.Range{Range: chain.Extend(2, tips...).Range})
+				frame = wire.Append(frame, protocol.Current, &wire.Range{Range: chain.Extend(2, tips...).Range})
 			}
 			for creator := 0; creator < len(consortium.Members) && name == "forwarded"; creator++ {
-				frame = wire.Append(frame, &wire.Subscribe{Creator: creator})
+				frame = wire.Append(frame, protocol.Current, &wire.Subscribe{Creator: creator})
 			}
 			link := &scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}}
 			link.receive = func() (received []byte) {
@@ -246,7 +249,7 @@ func openScriptedLink(
 	node.HandleOpen(link)
 	return link, func(messages ...wire.Message) {
 		for _, message := range messages {
-			frame = wire.Append(frame, message)
+			frame = wire.Append(frame, protocol.Current, message)
 		}
 		node.HandleReadable(link)
 	}

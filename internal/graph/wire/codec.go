@@ -5,22 +5,42 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// Append appends the encoding of message to frame.
-func Append(frame []byte, message Message) []byte {
-	c := codec{binenc.Codec{Output: append(frame, message.messageType())}}
+// Send sends message in a frame of its own, unless the link's version lacks it.
+func Send(link network.Link, message Message) {
+	if frame := Append(nil, link.Version(), message); len(frame) > 0 {
+		link.Send(frame)
+	}
+}
+
+// SendBulk is Send on the bulk lane.
+func SendBulk(link network.Link, message Message) {
+	if frame := Append(nil, link.Version(), message); len(frame) > 0 {
+		link.SendBulk(frame)
+	}
+}
+
+// Append appends the encoding of message to frame. It appends nothing if version lacks the message.
+func Append(frame []byte, version protocol.Version, message Message) []byte {
+	messageType := message.messageType()
+	if !hasType(version, messageType) {
+		return frame
+	}
+	c := codec{binenc.Codec{Output: append(frame, messageType), Version: version}}
 	message.code(&c)
 	return c.Output
 }
 
 // Decode returns the first message of frame and the bytes after it. The message
 // may alias frame. Decode allocates in proportion to the bytes that it consumes.
-func Decode(frame []byte) (message Message, rest []byte, err error) {
-	c := codec{binenc.Codec{Input: binenc.NewReader(frame), IsDecoding: true}}
-	messageType := int(c.Input.ReadUint8("message type"))
-	if messageType >= len(constructors) || constructors[messageType] == nil {
-		return nil, nil, fmt.Errorf("%w: unknown message type %d", binenc.ErrMalformed, messageType)
+func Decode(frame []byte, version protocol.Version) (message Message, rest []byte, err error) {
+	c := codec{binenc.Codec{Input: binenc.NewReader(frame), IsDecoding: true, Version: version}}
+	messageType := c.Input.ReadUint8("message type")
+	if !hasType(version, messageType) {
+		return nil, nil, fmt.Errorf("%w: version %d has no message type %d", binenc.ErrMalformed, version, messageType)
 	}
 	message = constructors[messageType]()
 	message.code(&c)
@@ -28,6 +48,11 @@ func Decode(frame []byte) (message Message, rest []byte, err error) {
 		return nil, nil, fmt.Errorf("decode %T: %w", message, c.Input.Err())
 	}
 	return message, c.Input.Rest(), nil
+}
+
+func hasType(version protocol.Version, messageType byte) bool {
+	isDefined := int(messageType) < len(constructors) && constructors[messageType] != nil
+	return isDefined && (messageType <= lastVersion4Type || version >= protocol.V5)
 }
 
 // codec adds the fields of this protocol to binenc.Codec.

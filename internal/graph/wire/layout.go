@@ -68,7 +68,10 @@ const (
 	// These two set one further flag, and otherwise have the layout of typeState and typeHolderQuery.
 	typeTransferringState
 	typeSecondHolderQuery
+	// The types from here on exist from protocol.V5.
 )
+
+const lastVersion4Type = typeSecondHolderQuery
 
 var constructors = [...]func() Message{
 	typeMembers:           func() Message { return new(Members) },

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/protocol"
 )
 
 func listSampleMessages() []Message {
@@ -82,10 +83,10 @@ func TestEveryMessageTypeRoundTripsInOneFrame(t *testing.T) {
 	for _, messages := range [][]Message{samples[:len(samples)-1], samples[len(samples)-1:]} {
 		var frame []byte
 		for _, message := range messages {
-			frame = Append(frame, message)
+			frame = Append(frame, protocol.Current, message)
 		}
 		for _, expected := range messages {
-			message, rest, err := Decode(frame)
+			message, rest, err := Decode(frame, protocol.Current)
 			if err != nil || !reflect.DeepEqual(message, expected) {
 				t.Fatalf("Decode = %+v, %v; expected %+v", message, err, expected)
 			}
@@ -103,9 +104,9 @@ func TestTruncatedMessagesAreMalformed(t *testing.T) {
 		case *Pack, *PackFragment:
 			continue // They extend to the end of the frame.
 		}
-		encoding := Append(nil, message)
+		encoding := Append(nil, protocol.Current, message)
 		for length := range encoding {
-			if _, _, err := Decode(encoding[:length]); !errors.Is(err, binenc.ErrMalformed) {
+			if _, _, err := Decode(encoding[:length], protocol.Current); !errors.Is(err, binenc.ErrMalformed) {
 				t.Errorf("%T cut to %d of %d bytes: error %v", message, length, len(encoding), err)
 			}
 		}
@@ -117,7 +118,7 @@ func TestAscendingProgressTakesTwoBytesPerCreator(t *testing.T) {
 	for creator := range 300 {
 		progress.Entries = append(progress.Entries, ProgressEntry{Creator: creator, Increase: 15})
 	}
-	if size := len(Append(nil, &progress)); size != 3+2*300 {
+	if size := len(Append(nil, protocol.Current, &progress)); size != 3+2*300 {
 		t.Errorf("size = %d, expected 603", size)
 	}
 }
@@ -126,18 +127,18 @@ func TestAscendingProgressTakesTwoBytesPerCreator(t *testing.T) {
 // from, and that decoding allocates in proportion to its input.
 func FuzzDecode(f *testing.F) {
 	for _, message := range listSampleMessages() {
-		f.Add(Append(nil, message))
+		f.Add(Append(nil, protocol.Current, message))
 	}
 	f.Add([]byte{typeFetchRequest, 1, 1, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		message, rest, err := Decode(frame)
+		message, rest, err := Decode(frame, protocol.Current)
 		runtime.ReadMemStats(&after)
 		if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(64*len(frame)+1<<20); allocated > limit {
 			t.Fatalf("decoding %d bytes allocated %d", len(frame), allocated)
 		}
-		if err == nil && !bytes.Equal(Append(nil, message), frame[:len(frame)-len(rest)]) {
+		if err == nil && !bytes.Equal(Append(nil, protocol.Current, message), frame[:len(frame)-len(rest)]) {
 			t.Fatalf("%+v does not encode to its input", message)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 )
 
 // NodeCount is the number of nodes of each organization.
@@ -34,6 +35,8 @@ func (p Peer) String() string { return fmt.Sprintf("%s/%d", p.Member, p.NodeInde
 // after reconnection. Every method is safe for concurrent use and none blocks.
 type Link interface {
 	Peer() Peer
+	// Version is the highest protocol version that both ends speak.
+	Version() protocol.Version
 	// ProcessID tells apart two processes of a sibling that have one certificate. It is equal on the mesh and
 	// cluster links to one process, and 0 for another organization.
 	ProcessID() uint64

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -40,6 +41,7 @@ type handshake struct {
 
 	// Set by verifyConnection.
 	endpoint endpoint
+	version  protocol.Version
 	target   Target
 	// isUnverified is set if only the certificate's name was checked.
 	isUnverified bool
@@ -117,7 +119,7 @@ func (h *handshake) buildTLSConfig(channels ...Channel) *tls.Config {
 		return nil, nil
 	}
 	for _, channel := range channels {
-		config.NextProtos = append(config.NextProtos, string(channel))
+		config.NextProtos = append(config.NextProtos, channel.listNames()...)
 	}
 	return config
 }
@@ -139,7 +141,8 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if err != nil {
 		return err
 	}
-	h.endpoint = endpoint{Channel(state.NegotiatedProtocol), peer}
+	h.endpoint.peer = peer
+	h.endpoint.channel, h.version = parseName(state.NegotiatedProtocol)
 	if h.dialed != nil && h.endpoint != *h.dialed {
 		return fmt.Errorf("reached node %s with protocol %q, expected node %s with %q",
 			peer, h.endpoint.channel, h.dialed.peer, h.dialed.channel)

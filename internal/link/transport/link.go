@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -16,6 +17,7 @@ type link struct {
 	certificate  *x509.Certificate
 	options      *Options
 	target       Target // as of the handshake
+	version      protocol.Version
 	processID    uint64
 	isStandby    bool
 	isUnverified bool
@@ -41,6 +43,7 @@ func newLink(h *handshake, socket *socket) *link {
 		endpoint:     h.endpoint,
 		certificate:  h.tls.ConnectionState().PeerCertificates[0],
 		target:       h.target,
+		version:      h.version,
 		processID:    h.peerProcessID,
 		isUnverified: h.isUnverified,
 		options:      &h.transport.options,
@@ -62,6 +65,8 @@ func newLink(h *handshake, socket *socket) *link {
 }
 
 func (l *link) Peer() network.Peer { return l.peer }
+
+func (l *link) Version() protocol.Version { return l.version }
 
 func (l *link) ProcessID() uint64 { return l.processID }
 

@@ -29,13 +29,13 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// Channel is the ALPN name of a protocol and its version.
+// Channel is the ALPN name of a protocol.
 type Channel string
 
-// The channels. An incompatible change to a channel's frames changes its name.
+// These channels negotiate a version, which follows the name and a slash.
 const (
-	Mesh    Channel = "lace-mesh/4"
-	Cluster Channel = "lace-cluster/4"
+	Mesh    Channel = "lace-mesh"
+	Cluster Channel = "lace-cluster"
 )
 
 const (
@@ -281,7 +281,7 @@ func (t *Transport) serveLink(l *link) {
 		<-previous.finished
 	}
 	logger := t.options.Logger.With("channel", l.channel, "peer", l.peer.String())
-	logger.Info("link opened", "standby", l.isStandby, "round_trip", l.RoundTrip().String())
+	logger.Info("link opened", "version", l.version, "standby", l.isStandby, "round_trip", l.RoundTrip().String())
 	handler := t.options.MeshHandler
 	if l.channel == Cluster {
 		handler = t.options.ClusterHandler

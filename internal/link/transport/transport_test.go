@@ -88,7 +88,7 @@ func TestAcceptorRefusesClientWithoutCertificate(t *testing.T) {
 	connection, err := tls.Dial(
 		"tcp",
 		acceptor.getAddress(),
-		&tls.Config{InsecureSkipVerify: true, NextProtos: []string{string(Mesh)}},
+		&tls.Config{InsecureSkipVerify: true, NextProtos: Mesh.listNames()},
 	)
 	if err != nil {
 		t.Fatal(err)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -111,7 +112,12 @@ func (n *Node) SiblingIndexes() [network.NodeCount - 1]int {
 // IsLinked reports whether a sibling is admitted on an open link.
 func (n *Node) IsLinked(nodeIndex int) bool { return n.siblings.get(nodeIndex).isAdmitted }
 
-// Send queues a message to a sibling. It is lost if the link is down.
+// GetLinkVersion returns the protocol version of the link to a sibling, or 0 without a link.
+func (n *Node) GetLinkVersion(nodeIndex int) protocol.Version {
+	return n.siblings.get(nodeIndex).outgoing.Version
+}
+
+// Send queues a message to a sibling. It is lost if the link is down, or if its version lacks the message.
 func (n *Node) Send(nodeIndex int, message clusterwire.Message) {
 	n.siblings.get(nodeIndex).send(message)
 }
@@ -139,6 +145,7 @@ func (n *Node) HandleOpen(link network.Link) {
 		}
 		n.dropLink(peer)
 		peer.link = certified
+		peer.outgoing.Version, peer.incoming.Version = link.Version(), link.Version()
 		n.fence.announce()
 		return nil
 	})

@@ -15,7 +15,7 @@ func (n *Node) GetRefusalHandler() network.Handler { return refusalHandler{n.fen
 func (h refusalHandler) HandleOpen(link network.Link) {
 	h.fence.Executor.Post(func() error {
 		if h.fence.announced != (clusterwire.Hello{}) {
-			var writer clusterwire.FrameWriter
+			writer := clusterwire.FrameWriter{Version: link.Version()}
 			writer.Add(h.createHello())
 			writer.Flush(link.Send)
 		}

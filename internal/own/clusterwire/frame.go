@@ -3,6 +3,7 @@ package clusterwire
 import (
 	"fmt"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -15,15 +16,21 @@ const (
 // maxReusedBytes bounds the buffer that a FrameWriter keeps.
 const maxReusedBytes = 256 << 10
 
-// FrameWriter collects the messages that are sent together. The zero value is empty.
-type FrameWriter struct{ frame []byte }
+// FrameWriter collects the messages that are sent together.
+type FrameWriter struct {
+	// Version is that of the link.
+	Version protocol.Version
+	frame   []byte
+}
 
-// Add appends a message.
+// Add appends a message, unless Version lacks it.
 func (w *FrameWriter) Add(message Message) {
 	if len(w.frame) == 0 {
 		w.frame = append(w.frame, frameEnds)
 	}
-	w.frame = Append(w.frame, message)
+	if w.frame = Append(w.frame, w.Version, message); len(w.frame) == 1 {
+		w.frame = w.frame[:0]
+	}
 }
 
 // Size returns the number of bytes that Flush would send.
@@ -46,8 +53,12 @@ func (w *FrameWriter) Flush(send func(frame []byte)) {
 	}
 }
 
-// FrameReader decodes the frames of one link. The zero value is ready for the first.
-type FrameReader struct{ continued []byte }
+// FrameReader decodes the frames of one link.
+type FrameReader struct {
+	// Version is that of the link.
+	Version   protocol.Version
+	continued []byte
+}
 
 // Read returns the messages that a non-empty frame completes, or none if any of them is malformed.
 func (r *FrameReader) Read(frame []byte) (messages []Message, err error) {
@@ -67,7 +78,7 @@ func (r *FrameReader) Read(frame []byte) (messages []Message, err error) {
 	}
 	for len(data) > 0 {
 		var message Message
-		message, data, err = Decode(data)
+		message, data, err = Decode(data, r.Version)
 		if err != nil {
 			return nil, err
 		}

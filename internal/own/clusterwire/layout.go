@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -50,6 +51,13 @@ var prototypes = []Message{
 	&StopQuery{}, &StopAnswer{},
 	&HistoryQuery{}, &HistoryAnswer{},
 	&RelayedRelease{},
+	// The types from here on exist from protocol.V5.
+}
+
+const version4TypeCount = 32
+
+func hasType(version protocol.Version, typeByte byte) bool {
+	return typeByte < version4TypeCount || int(typeByte) < len(prototypes) && version >= protocol.V5
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -60,23 +68,26 @@ var typeBytes = func() map[reflect.Type]byte {
 	return typeBytes
 }()
 
-// Append appends the encoding of message to data.
-func Append(data []byte, message Message) []byte {
+// Append appends the encoding of message to data. It appends nothing if version lacks the message.
+func Append(data []byte, version protocol.Version, message Message) []byte {
 	typeByte, isListed := typeBytes[reflect.TypeOf(message)]
 	if !isListed {
 		panic(fmt.Sprintf("message type %T is missing from prototypes", message))
 	}
-	c := binenc.Codec{Output: append(data, typeByte)}
+	if !hasType(version, typeByte) {
+		return data
+	}
+	c := binenc.Codec{Output: append(data, typeByte), Version: version}
 	message.code(&c)
 	return c.Output
 }
 
 // Decode returns the first message of data and the bytes after it. The message may alias data.
-func Decode(data []byte) (message Message, rest []byte, err error) {
-	c := binenc.Codec{Input: binenc.NewReader(data), IsDecoding: true}
-	typeByte := int(c.Input.ReadUint8("message type"))
-	if typeByte >= len(prototypes) {
-		return nil, nil, fmt.Errorf("%w: unknown message type %d", binenc.ErrMalformed, typeByte)
+func Decode(data []byte, version protocol.Version) (message Message, rest []byte, err error) {
+	c := binenc.Codec{Input: binenc.NewReader(data), IsDecoding: true, Version: version}
+	typeByte := c.Input.ReadUint8("message type")
+	if !hasType(version, typeByte) {
+		return nil, nil, fmt.Errorf("%w: version %d has no message type %d", binenc.ErrMalformed, version, typeByte)
 	}
 	message = reflect.New(reflect.TypeOf(prototypes[typeByte]).Elem()).Interface().(Message)
 	message.code(&c)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -60,13 +61,13 @@ func areEqual(first, second Message) bool {
 
 func TestEveryFieldSurvivesEncodingAndEveryTruncationFails(t *testing.T) {
 	for _, sample := range createSamples() {
-		encoding := Append(nil, sample)
-		decoded, rest, err := Decode(append(encoding, 0xaa))
+		encoding := Append(nil, protocol.Current, sample)
+		decoded, rest, err := Decode(append(encoding, 0xaa), protocol.Current)
 		if err != nil || !areEqual(decoded, sample) || !bytes.Equal(rest, []byte{0xaa}) {
 			t.Errorf("%T decodes as %+v with rest %x and error %v, expected %+v", sample, decoded, rest, err, sample)
 		}
 		for length := range encoding {
-			if _, _, err := Decode(encoding[:length]); err == nil {
+			if _, _, err := Decode(encoding[:length], protocol.Current); err == nil {
 				t.Errorf("%d of the %d bytes of %T decode", length, len(encoding), sample)
 			}
 		}
@@ -76,8 +77,8 @@ func TestEveryFieldSurvivesEncodingAndEveryTruncationFails(t *testing.T) {
 func TestMessagesContinueAcrossFrames(t *testing.T) {
 	for size := network.MaxFrameBytes - 12; size < network.MaxFrameBytes+4; size++ {
 		expected := []Message{&Proposal{Term: 1, Data: bytes.Repeat([]byte{7}, size)}, &BarrierQuery{Round: 2}}
-		var writer FrameWriter
-		var reader FrameReader
+		writer := FrameWriter{Version: protocol.Current}
+		reader := FrameReader{Version: protocol.Current}
 		var actual []Message
 		for _, message := range expected {
 			writer.Add(message)
@@ -97,14 +98,14 @@ func TestMessagesContinueAcrossFrames(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	for _, sample := range createSamples() {
-		f.Add(Append(nil, sample))
+		f.Add(Append(nil, protocol.Current, sample))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		message, _, err := Decode(data)
+		message, _, err := Decode(data, protocol.Current)
 		if err != nil {
 			return
 		}
-		decoded, rest, err := Decode(Append(nil, message))
+		decoded, rest, err := Decode(Append(nil, protocol.Current, message), protocol.Current)
 		if err != nil || len(rest) > 0 || !areEqual(decoded, message) {
 			t.Errorf("%+v decodes as %+v with rest %x and error %v", message, decoded, rest, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
@@ -326,7 +327,8 @@ func TestKeyRotationNeedsTheKeyOnAllNodes(t *testing.T) {
 
 // classifyFrame returns "progress" or "applied state" for a frame of one such message, and otherwise "replication".
 func classifyFrame(frame []byte) string {
-	if messages := testnetwork.Must(new(clusterwire.FrameReader).Read(frame)); len(messages) == 1 {
+	reader := clusterwire.FrameReader{Version: protocol.Current}
+	if messages := testnetwork.Must(reader.Read(frame)); len(messages) == 1 {
 		switch messages[0].(type) {
 		case *clusterwire.Progress:
 			return "progress"

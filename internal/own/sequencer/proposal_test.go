@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -19,7 +20,7 @@ import (
 func (c *cluster) sendMessage(sender, receiver *node, message clusterwire.Message) {
 	for _, link := range c.links.ListLinks(sender.peer) {
 		if link.Peer() == receiver.peer {
-			var writer clusterwire.FrameWriter
+			writer := clusterwire.FrameWriter{Version: protocol.Current}
 			writer.Add(message)
 			writer.Flush(link.Send)
 			return

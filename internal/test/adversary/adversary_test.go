@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -118,11 +119,12 @@ func TestBehaviorsFilterWhatTheHonestReplicaSends(t *testing.T) {
 	for behaviors, expected := range cases {
 		f := newFixture()
 		f.adversary.SetBehaviors(behaviors)
-		frame := wire.Append(nil, &wire.Routes{})
+		frame := wire.Append(nil, protocol.Current, &wire.Routes{})
 		for _, member := range f.keys.Members[:2] {
-			frame = wire.Append(frame, &wire.Range{Range: member.NewChain().Extend(1).Range})
+			frame = wire.Append(frame, protocol.Current, &wire.Range{Range: member.NewChain().Extend(1).Range})
 		}
-		f.inner.links[0].Send(wire.Append(wire.Append(frame, &wire.Document{Kind: wire.EquivocationProof}), &wire.Heads{}))
+		frame = wire.Append(frame, protocol.Current, &wire.Document{Kind: wire.EquivocationProof})
+		f.inner.links[0].Send(wire.Append(frame, protocol.Current, &wire.Heads{}))
 		f.clock.RunFor(time.Second)
 		var types []string
 		for _, message := range f.peers[0].messages {
@@ -137,7 +139,7 @@ func TestBehaviorsFilterWhatTheHonestReplicaSends(t *testing.T) {
 func TestReadingResumesWhenTheBehaviorEnds(t *testing.T) {
 	f := newFixture()
 	f.adversary.SetBehaviors(StopReading)
-	f.peers[0].links[0].Send(wire.Append(nil, &wire.Heads{}))
+	f.peers[0].links[0].Send(wire.Append(nil, protocol.Current, &wire.Heads{}))
 	f.clock.RunFor(time.Second)
 	countBefore := len(f.inner.messages)
 	f.adversary.SetBehaviors(0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -104,7 +105,7 @@ func (a *Adversary) SendRanges(recipients []block.MemberID, ranges []block.Range
 
 func sendRanges(links []*link, ranges []block.Range) {
 	for _, signed := range ranges {
-		frame := wire.Append(nil, &wire.Range{Range: signed})
+		frame := wire.Append(nil, protocol.Current, &wire.Range{Range: signed})
 		for _, wrapper := range links {
 			wrapper.Link.Send(frame)
 		}

@@ -126,7 +126,7 @@ func (l *link) serveImported(message wire.Message) bool {
 				reply.Ranges = append(reply.Ranges, signed)
 			}
 		}
-		l.Link.SendBulk(wire.Append(nil, reply))
+		wire.SendBulk(l.Link, reply)
 	default:
 		return false
 	}
@@ -137,10 +137,10 @@ func (l *link) sendImportedPacks() {
 	packs, fetch := l.adversary.imported.packs, &l.fetch
 	for ; fetch.credit > 0 && fetch.sentCount < len(packs); fetch.sentCount++ {
 		fetch.credit -= max(len(packs[fetch.sentCount]), minPackCredit)
-		l.Link.SendBulk(wire.Append(nil, &wire.Pack{FetchID: fetch.id, Data: packs[fetch.sentCount]}))
+		wire.SendBulk(l.Link, &wire.Pack{FetchID: fetch.id, Data: packs[fetch.sentCount]})
 	}
 	if fetch.sentCount >= len(packs) {
-		l.Link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: fetch.id}))
+		wire.SendBulk(l.Link, &wire.FetchEnd{FetchID: fetch.id})
 		*fetch = importFetch{}
 	}
 }

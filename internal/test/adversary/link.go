@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -102,10 +103,10 @@ func (l *link) sendFalseAdvertisements() {
 		routes.Entries = append(routes.Entries, wire.RouteEntry{Creator: index})
 	}
 	if l.adversary.behaviors&InflateProgress != 0 {
-		l.Link.Send(wire.Append(nil, &progress))
+		wire.Send(l.Link, &progress)
 	}
 	if l.adversary.behaviors&UnderstateDistance != 0 {
-		l.Link.Send(wire.Append(nil, &routes))
+		wire.Send(l.Link, &routes)
 	}
 }
 
@@ -152,7 +153,7 @@ func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 	if behaviors&Trickle == 0 && len(l.delayed) == 0 {
 		return true
 	}
-	frame := wire.Append(nil, message)
+	frame := wire.Append(nil, protocol.Current, message)
 	l.delayed = append(l.delayed, func() { send(frame) })
 	if len(l.delayed) == 1 {
 		l.adversary.options.Loop.PostAfter(trickleInterval, l.sendDelayed)
@@ -178,7 +179,7 @@ func (l *link) sendDelayed() {
 func filterMessages(frame []byte, isKept func(wire.Message) bool) []byte {
 	kept := make([]byte, 0, len(frame))
 	for len(frame) > 0 {
-		message, rest, err := wire.Decode(frame)
+		message, rest, err := wire.Decode(frame, protocol.Current)
 		if err != nil {
 			return append(kept, frame...)
 		}

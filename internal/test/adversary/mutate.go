@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -20,7 +21,7 @@ func (a *Adversary) rememberMessage(message wire.Message) {
 	if a.behaviors&MutateMessages == 0 {
 		return
 	}
-	if encoding := wire.Append(nil, message); len(a.remembered) < maxRememberedMessages {
+	if encoding := wire.Append(nil, protocol.Current, message); len(a.remembered) < maxRememberedMessages {
 		a.remembered = append(a.remembered, encoding)
 	} else {
 		a.remembered[a.random.IntN(maxRememberedMessages)] = encoding
@@ -30,11 +31,11 @@ func (a *Adversary) rememberMessage(message wire.Message) {
 // drawMutatedMessage returns a variation of original, of an earlier message of
 // either direction, or of a request or reply that honest traffic rarely has.
 func (a *Adversary) drawMutatedMessage(original wire.Message) []byte {
-	encoding := wire.Append(nil, original)
+	encoding := wire.Append(nil, protocol.Current, original)
 	if a.random.IntN(2) == 0 {
 		encoding = slices.Clone(a.remembered[a.random.IntN(len(a.remembered))])
 	}
-	message, _, err := wire.Decode(encoding)
+	message, _, err := wire.Decode(encoding, protocol.Current)
 	if err != nil {
 		return encoding
 	}
@@ -46,7 +47,7 @@ func (a *Adversary) drawMutatedMessage(original wire.Message) []byte {
 	} else if a.random.IntN(4) > 0 {
 		mutateValue(a.random, reflect.ValueOf(message).Elem())
 	}
-	return wire.Append(nil, message)
+	return wire.Append(nil, protocol.Current, message)
 }
 
 func (a *Adversary) repackageRange(signed block.Range) wire.Message {

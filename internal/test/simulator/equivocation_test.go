@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -26,7 +27,7 @@ func TestManyForksCostABoundedAmountOfTraffic(t *testing.T) {
 
 	var forkBytes, proofBytes, offerBytes, proofCount int
 	s.observeMessages(func(_, to *Node, message wire.Message) {
-		size := len(wire.Append(nil, message))
+		size := len(wire.Append(nil, protocol.Current, message))
 		switch message := message.(type) {
 		case *wire.Range:
 			if message.Range.Creator == offender.ID {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/node/datadir"
@@ -46,7 +47,7 @@ func (o *Organization) appendAndWait(count int) []*Record {
 func (s *Simulation) observeMessages(observe func(from, to *Node, message wire.Message)) {
 	s.ObserveFrame = func(from, to *Node, frame []byte) {
 		for len(frame) > 0 {
-			message, rest, err := wire.Decode(frame)
+			message, rest, err := wire.Decode(frame, protocol.Current)
 			s.check(from, err)
 			observe(from, to, message)
 			frame = rest

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/adversary"
@@ -37,7 +38,7 @@ func TestCatchUpCostFollowsTheGapAndNotTheHistory(t *testing.T) {
 					requestCount++
 				}
 				if from.organization == server {
-					externalBytes += len(wire.Append(nil, message))
+					externalBytes += len(wire.Append(nil, protocol.Current, message))
 				}
 			})
 			// The first step of the scrub is not part of the catch-up.

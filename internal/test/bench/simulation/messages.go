@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -18,7 +19,7 @@ type subscription struct {
 // holdMessages splits a frame of the hub into messages and sets the time at which each is due.
 func (l *linkAdapter) holdMessages(frame timedBytes) {
 	for rest := frame.data; len(rest) > 0; {
-		message, next, err := wire.Decode(rest)
+		message, next, err := wire.Decode(rest, protocol.Current)
 		if err != nil {
 			l.Close(err)
 			return
@@ -56,7 +57,7 @@ func (l *linkAdapter) classifyOutbound(message wire.Message) (holdTime time.Dura
 func (l *linkAdapter) filterMessages(frame []byte) (kept []byte) {
 	t := l.simulation.trial
 	for len(frame) > 0 {
-		message, rest, err := wire.Decode(frame)
+		message, rest, err := wire.Decode(frame, protocol.Current)
 		if err != nil {
 			l.Close(err)
 			return kept
@@ -67,7 +68,7 @@ func (l *linkAdapter) filterMessages(frame []byte) (kept []byte) {
 		case *wire.Members:
 			l.announceRoutes(message.IDs)
 		case *wire.Routes:
-			encoding = wire.Append(nil, l.followRoutes(message))
+			encoding = wire.Append(nil, protocol.Current, l.followRoutes(message))
 		case *wire.Range:
 			// The hub needs all branches of an equivocator, since it convicts for all simulated members.
 			creator := t.Organizations[message.Range.Creator]
@@ -119,6 +120,6 @@ func (l *linkAdapter) followRoutes(routes *wire.Routes) *wire.Routes {
 }
 
 func (l *linkAdapter) sendOwnMessage(message wire.Message) {
-	l.held = append(l.held, timedBytes{data: wire.Append(nil, message)})
+	l.held = append(l.held, timedBytes{data: wire.Append(nil, protocol.Current, message)})
 	l.wakeSender()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -21,6 +22,7 @@ type link struct {
 	handler       network.Handler // nil once the process has stopped
 	generation    uint64
 	processID     uint64
+	version       protocol.Version // the highest of this end
 	remote        *link
 	isStandby     bool
 	isClosed      bool
@@ -50,6 +52,8 @@ func (l *link) Peer() network.Peer { return l.remote.host.peer }
 func (l *link) Generation() uint64 { return l.remote.generation }
 func (l *link) ProcessID() uint64  { return l.remote.processID }
 func (l *link) IsStandby() bool    { return l.isStandby }
+
+func (l *link) Version() protocol.Version { return min(l.version, l.remote.version) }
 
 func (l *link) RoundTrip() time.Duration {
 	return l.network.options.Delay(l.host.peer, l.Peer()) + l.network.options.Delay(l.Peer(), l.host.peer)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
 )
@@ -34,6 +35,8 @@ type Options struct {
 	WindowBytes int
 	// GetClockLead, if set, returns how far a sender is ahead of the scheduler's clock.
 	GetClockLead func(sender network.Peer) time.Duration
+	// GetVersion, if set, returns the highest version that a node offers on a new link. The default is protocol.Current.
+	GetVersion func(node network.Peer) protocol.Version
 	// Tap, if set, sees every frame when it is sent.
 	Tap func(from, to network.Peer, frame []byte)
 	// OnClose, if set, sees every call of Link.Close on an open link.
@@ -97,6 +100,9 @@ type route struct {
 func New(clock *scheduler.Scheduler, options Options) *Network {
 	if options.Delay == nil {
 		options.Delay = getDefaultDelay
+	}
+	if options.GetVersion == nil {
+		options.GetVersion = func(network.Peer) protocol.Version { return protocol.Current }
 	}
 	if options.WindowBytes == 0 {
 		options.WindowBytes = 1 << 20
@@ -286,6 +292,7 @@ func (n *Network) openLinks(opened *route) {
 			handler:     reached.handler,
 			generation:  reached.generation,
 			processID:   reached.id,
+			version:     n.options.GetVersion(end.peer),
 			isStandby:   opened.isStandby,
 			lastHeardAt: n.scheduler.Elapsed(),
 		}
