@@ -264,6 +264,9 @@ func TestMachinesProduceMergeableResults(t *testing.T) {
 		t.Logf("with a lead time of %v: %v", leadTime, err)
 	}
 	report := runForReport(t, 0, "merge", output)
+	if stages := report.Stages; stages == nil || stages.PublishedMS.Count == 0 {
+		t.Errorf("the table of stages is %+v, expected blocks that are traced from their publication", stages)
+	}
 	killCount := strings.Count(strings.Join(report.Notes, "\n"), "hit the leader")
 	if killCount != 1 || report.Checks.ComparedHeads == 0 {
 		t.Errorf("%d nodes were killed and %d heads compared, expected 1 and some", killCount, report.Checks.ComparedHeads)

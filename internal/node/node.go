@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/config"
@@ -70,6 +71,7 @@ type node struct {
 
 	space     spaceState
 	reads     *readMonitor
+	stages    stagetrace.Recorder
 	traffic   transport.Counters
 	watchdog  eventloop.Watchdog
 	metrics   *metrics.Registry

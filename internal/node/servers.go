@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"strings"
 	"sync"
 	"time"
@@ -67,7 +66,7 @@ func (n *node) startServers() (stop func(), err error) {
 	}{
 		{"api.listen", n.config.API.Listen, apiPort.Serve},
 		{"monitoring.listen", n.config.Monitoring.Listen, serveMonitoring(n.newMonitoringHandler())},
-		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, serveMonitoring(newPprofHandler())},
+		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, serveMonitoring(n.newDebugHandler())},
 	} {
 		if endpoint.address == "" {
 			continue
@@ -120,14 +119,5 @@ func (n *node) newMonitoringHandler() http.Handler {
 	mux.Handle("GET /metrics", n.metrics.NewHandler())
 	mux.Handle("GET /livez", serveChecks(n.checkLiveness))
 	mux.Handle("GET /readyz", serveChecks(n.checkReadiness))
-	return mux
-}
-
-func newPprofHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
@@ -30,6 +31,7 @@ type stagedRange struct {
 	sender  *connection // nil for a published range
 	creator int
 	hashed  *block.HashedRange
+	readAt  time.Time
 	// verifiedKey is the key under which the batch accepted the signature, if any.
 	verifiedKey *block.PublicKey
 	// The sender pays for the time since startedAt unless the range isAdmitted to the gate.
@@ -52,6 +54,7 @@ type ingester struct {
 	logger   *slog.Logger
 	counters *Counters
 	space    *diskspace.Budget
+	stages   *stagetrace.Recorder
 	// onAppend runs after each group that enters the store.
 	onAppend  func(group []*block.HashedRange, isLive bool)
 	onFailure func(error)
@@ -79,7 +82,7 @@ func (in *ingester) fail(err error) {
 }
 
 // stageRange hashes a received range. An error is the sender's fault.
-func (in *ingester) stageRange(sender *connection, signed block.Range) error {
+func (in *ingester) stageRange(sender *connection, signed block.Range, now time.Time) error {
 	creator, isKnown := in.table.FindCreator(signed.Creator)
 	if !isKnown {
 		return nil // a missing roster update, not an invalid block
@@ -87,7 +90,7 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 	if sender != nil {
 		in.countReceived(creator, signed.Count)
 	} else {
-		in.publishedAt = in.loop.Now()
+		in.publishedAt = now
 	}
 	if signed.First > in.table.Limit(creator) || in.registry.HasProof(signed.Creator) {
 		return nil
@@ -96,7 +99,7 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 		return err
 	}
 	if sender != nil && signed.Creator == sender.link.Peer().Member {
-		sender.neighbor.RecordOwnRange(creator, signed.Last(), in.loop.Now())
+		sender.neighbor.RecordOwnRange(creator, signed.Last(), now)
 	}
 	// A node that has fallen behind gets many ranges after a gap, and must not spend its CPU on them.
 	if signed.First-1 > max(in.gate.Tail(signed.Creator).Sequence, in.stagedTails[creator]) {
@@ -109,7 +112,7 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 		return err
 	}
 	in.hasActivity = true
-	in.staged = append(in.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
+	in.staged = append(in.staged, stagedRange{sender: sender, creator: creator, hashed: hashed, readAt: now})
 	in.stagedTails[creator] = max(in.stagedTails[creator], signed.Last())
 	return nil
 }
@@ -130,10 +133,8 @@ func (in *ingester) admitStaged(now time.Time) {
 	in.mergeStaged()
 	in.verifyStaged()
 	for index := range in.staged {
-		staged, member := &in.staged[index], in.self.Member
-		if staged.sender != nil {
-			member = staged.sender.link.Peer().Member
-		}
+		staged := &in.staged[index]
+		member := in.getSource(staged).Member
 		if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
 			continue
 		}
@@ -149,6 +150,14 @@ func (in *ingester) admitStaged(now time.Time) {
 	clear(in.staged)
 	clear(in.stagedTails)
 	in.staged, in.earlyDrainCount = in.staged[:0], 0
+}
+
+// getSource returns the node that has sent or published a range.
+func (in *ingester) getSource(staged *stagedRange) network.Peer {
+	if staged.sender == nil {
+		return in.self
+	}
+	return staged.sender.link.Peer()
 }
 
 // verifyStaged checks each new range under the key that probably signed it.
@@ -238,6 +247,10 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		}
 	}
 	staged.isAdmitted = true
+	in.stages.Record(stagetrace.Event{
+		Stage: stagetrace.Verified, Creator: signed.Creator, First: signed.First, Last: signed.Last(),
+		ReadAt: staged.readAt, Sender: in.getSource(staged),
+	})
 	in.recordEvictions()
 	in.recordDelivery(staged, true, now)
 	if in.mayForwardEarly(staged) {
@@ -313,6 +326,9 @@ func (in *ingester) drainGate(now time.Time) {
 		}
 		for _, entry := range group {
 			creator, _ := in.table.FindCreator(entry.Range.Creator)
+			in.stages.Record(stagetrace.Event{
+				Stage: stagetrace.Committed, Creator: entry.Range.Creator, First: entry.Range.First, Last: entry.Range.Last(),
+			})
 			delete(in.hasExpired, creator)
 			in.table.RecordCommit(creator, entry.Range.Last())
 			in.table.Forward(creator, &entry.Range.Range)

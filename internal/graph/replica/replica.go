@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -60,6 +61,8 @@ type Options struct {
 	// delays nothing. It is off because it doubles the bytes received; turn it on where bandwidth is cheaper than
 	// the tail of the latency. See journal/organization-tick.md.
 	RedundantEntry bool
+	// Stages may be nil.
+	Stages *stagetrace.Recorder
 	// Memory is the result of GetMemory of the process's previous replica.
 	Memory Memory
 	// OnFailure runs once, on the loop, after a storage error. The replica does nothing afterwards.
@@ -168,7 +171,7 @@ func (r *Replica) createComponents() {
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
-		space:    r.options.Space,
+		space: r.options.Space, stages: r.options.Stages,
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)
@@ -196,7 +199,9 @@ func (r *Replica) createComponents() {
 	r.ownHolders = &ownHolders{self: r.options.Self.Member, queries: r.holders}
 	r.frontiers.ownHolders = r.ownHolders
 	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
-	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
+	r.syncer = &syncer{
+		loop: loop, store: store, stages: r.options.Stages, onSync: func() { r.hasChanged = true }, onFailure: r.fail,
+	}
 	r.ticker = ticker{
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
 		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),

@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -93,6 +94,9 @@ func (r *Replica) sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bo
 			r.sendTick(open)
 		}
 		open.flush()
+	}
+	if !isSiblings {
+		r.options.Stages.Record(stagetrace.Event{Stage: stagetrace.SentToPeers})
 	}
 	return isBusy
 }
@@ -207,7 +211,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		if !r.mayIngest(&message.Range) {
 			return nil
 		}
-		return r.ingester.stageRange(sender, message.Range)
+		return r.ingester.stageRange(sender, message.Range, now)
 	case *wire.State:
 		sender.hasReceivedState, sender.source.State = true, *message
 	case *wire.Tick:

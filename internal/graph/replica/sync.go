@@ -3,12 +3,14 @@ package replica
 import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 )
 
 // syncer makes appended groups durable, which exposes them.
 type syncer struct {
 	loop      eventloop.Loop
 	store     *blockstore.Store
+	stages    *stagetrace.Recorder
 	onSync    func()
 	onFailure func(error)
 
@@ -30,9 +32,13 @@ func (s *syncer) start() {
 		return
 	}
 	s.isSyncing, s.hasUnsyncedBlocks = true, false
+	s.stages.Record(stagetrace.Event{Stage: stagetrace.SyncStarted})
 	var isMetadataDue bool
 	var err error
-	s.loop.Offload(func() { isMetadataDue, err = s.store.SyncLog() }, func() {
+	s.loop.Offload(func() {
+		isMetadataDue, err = s.store.SyncLog()
+		s.stages.Record(stagetrace.Event{Stage: stagetrace.SyncEnded})
+	}, func() {
 		s.isSyncing = false
 		s.syncCount++
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -61,6 +62,7 @@ type Options struct {
 	FlushInterval  time.Duration
 	PackJobLimit   int
 	RedundantEntry bool
+	Stages         *stagetrace.Recorder
 	// GraphMemory, like Process, is shared by the successive Cores of one process. It may be nil.
 	GraphMemory *replica.Memory
 
@@ -142,7 +144,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 	r, err := replica.New(replica.Options{
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
-		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
+		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,
 		IsRestored: datadir.Marks{FS: options.FS, Path: options.Directory}.IsRestored(),

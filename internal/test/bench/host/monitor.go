@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/salvora/blocklace/internal/test/bench/process"
@@ -34,7 +35,7 @@ func Monitor(ctx context.Context, clock *trial.Clock, end time.Duration, directo
 		return result.Host{}, fmt.Errorf("create fsync probe: %w", err)
 	}
 	clock.SleepUntil(ctx, 0)
-	began, ownTime, busyTime := clock.Now(), process.GetOwnCPUTime(), process.GetMachineBusyTime()
+	began, ownTime, first := clock.Now(), process.GetOwnCPUTime(), readCounters()
 
 	var timerStalls []result.Stall
 	var group sync.WaitGroup
@@ -46,13 +47,35 @@ func Monitor(ctx context.Context, clock *trial.Clock, end time.Duration, directo
 	})
 	group.Wait()
 
-	elapsed := float64(max(1, clock.Now()-began))
+	elapsed, last := max(1, clock.Now()-began).Seconds(), readCounters()
 	return result.Host{
 		CoreCount:    runtime.NumCPU(),
-		ToolCPUCores: float64(process.GetOwnCPUTime()-ownTime) / elapsed,
-		BusyCores:    float64(process.GetMachineBusyTime()-busyTime) / elapsed,
+		ToolCPUCores: (process.GetOwnCPUTime() - ownTime).Seconds() / elapsed,
+		BusyCores:    (last.busy - first.busy) / elapsed,
+		StolenCores:  (last.stolen - first.stolen) / elapsed,
+		IdleCores:    (last.idle - first.idle) / elapsed,
+		SegmentRate:  (last.segmentCount - first.segmentCount) / elapsed,
 		Stalls:       slices.Concat(timerStalls, syncStalls),
 	}, errors.Join(err, file.Close())
+}
+
+// counters are the machine's totals since its start. Times are in seconds, summed over all cores.
+type counters struct{ busy, stolen, idle, segmentCount float64 }
+
+// readCounters leaves out what /proc does not provide.
+func readCounters() (totals counters) {
+	if files, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := files.Stat()
+		cpu := stat.CPUTotal
+		totals.stolen, totals.idle = cpu.Steal, cpu.Idle+cpu.Iowait
+		totals.busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	}
+	if self, err := procfs.Self(); err == nil {
+		if snmp, _ := self.Snmp(); snmp.OutSegs != nil {
+			totals.segmentCount = *snmp.OutSegs
+		}
+	}
+	return totals
 }
 
 // findStalls calls probe after each interval and returns the calls that ended latest after they were due.

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/bench/load"
 	"github.com/salvora/blocklace/internal/test/bench/observer"
 	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/stages"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
@@ -195,6 +196,9 @@ func (r *runner) measure(ctx context.Context) {
 	var background, scheduled sync.WaitGroup
 	for _, m := range r.meters {
 		background.Go(func() { m.observer.Run(observing, r.options.FrontierInterval, r.getProbeInterval()) })
+		if !r.options.Run.Settings.HasExternalNodes {
+			background.Go(func() { m.trace = stages.Collect(observing, r.trial, m.node.PprofAddress) })
+		}
 		scheduled.Go(func() { m.takeReadings(ctx) })
 	}
 	for _, generator := range r.generators {

@@ -21,6 +21,7 @@ const bytesPerMiB = 1 << 20
 type meter struct {
 	trial    *trial.Trial
 	node     *testbed.Node
+	trace    *result.Trace
 	observer *observer.Observer
 
 	mutex sync.Mutex
@@ -149,6 +150,7 @@ func (m *meter) fillRecord(record *result.Node) {
 			record.LimitValues[i] = histogram.Value(forkBlockCount)
 		}
 	}
+	record.Trace = m.trace
 	record.Usage, _ = m.computeUsage(0, w.Duration)
 	record.Usage.MemoryMiB = float64(m.runPeakBytes) / bytesPerMiB
 	record.Usage.CommitRate = m.computeCommitRate(w.Duration/2, w.Duration)

@@ -16,9 +16,6 @@ import (
 	"github.com/salvora/blocklace/internal/base/subprocess"
 )
 
-// clockTick is the unit of the times in /proc, which Linux fixes for user space.
-const clockTick = 10 * time.Millisecond
-
 // Options describes a process.
 type Options struct {
 	subprocess.Options
@@ -130,20 +127,6 @@ func GetOwnCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// GetMachineBusyTime returns the time, summed over all cores, in which the machine
-// was neither idle nor waiting for a disk. It is 0 if /proc/stat is unreadable.
-func GetMachineBusyTime() (total time.Duration) {
-	data, _ := os.ReadFile("/proc/stat")
-	const idleIndex, diskWaitIndex, stolenIndex = 4, 5, 8
-	line, _, _ := bytes.Cut(data, []byte("\n"))
-	for i, field := range bytes.Fields(line) {
-		if i > 0 && i != idleIndex && i != diskWaitIndex && i <= stolenIndex {
-			total += time.Duration(parseInteger(field)) * clockTick
-		}
-	}
-	return total
 }
 
 func parseInteger(field []byte) int64 {

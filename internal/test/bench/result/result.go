@@ -101,6 +101,8 @@ type Node struct {
 	// ForeignBlockCounts holds, by limit index, the other creators' blocks newly exposed in the window.
 	ForeignBlockCounts map[int]uint64 `json:"foreign_block_counts,omitempty"`
 	Usage              Usage          `json:"usage"`
+	// Trace is nil if the node's program has none.
+	Trace *Trace `json:"trace,omitempty"`
 	// SiblingRoundTrip and PeerRoundTrip are those of the node's slowest links after the run.
 	SiblingRoundTrip time.Duration `json:"sibling_round_trip"`
 	PeerRoundTrip    time.Duration `json:"peer_round_trip"`
@@ -190,7 +192,11 @@ type Host struct {
 	// ToolCPUCores is the mean CPU use of the clients, observers and link proxy.
 	ToolCPUCores float64 `json:"tool_cpu_cores"`
 	// BusyCores is the mean CPU use of the whole machine, including stolen time.
-	BusyCores float64 `json:"busy_cores"`
+	BusyCores   float64 `json:"busy_cores"`
+	StolenCores float64 `json:"stolen_cores"`
+	IdleCores   float64 `json:"idle_cores"`
+	// SegmentRate is the TCP segments sent per second in the network namespace, also on loopback.
+	SegmentRate float64 `json:"segment_rate"`
 	// Stalls are the longest delays of a periodic timer and of a periodic fsync.
 	Stalls []Stall `json:"stalls"`
 }

@@ -1,6 +1,7 @@
 package result
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -18,6 +19,9 @@ const (
 	exposureBudget = 900 * 8100
 	snapshotBudget = 900 * 70_000
 
+	// tracedBlockCount is about how many of a run's sampled blocks are followed through the stages of every node.
+	tracedBlockCount = 2500
+
 	minSnapshotPeriod = 250 * time.Millisecond
 	// maxSnapshotPeriod leaves room to establish a maximum visibility of 3 s.
 	maxSnapshotPeriod = time.Second
@@ -30,6 +34,8 @@ type Sampling struct {
 	// Interval is the number of consecutive blocks of a creator that hold one sample.
 	Interval       uint64        `json:"interval"`
 	SnapshotPeriod time.Duration `json:"snapshot_period"`
+	// TraceStride is the number of consecutive samples of a creator that hold one traced block.
+	TraceStride int `json:"trace_stride"`
 	// HistoryHeads holds each creator's last sequence in the history; nil without history.
 	HistoryHeads []uint64 `json:"history_heads,omitempty"`
 }
@@ -46,6 +52,7 @@ func NewSampling(w *workload.Workload, machineCount int, interval uint64) Sampli
 	return Sampling{
 		Seed:           w.NewRandom("sampling").Uint64(),
 		Interval:       max(interval, 1),
+		TraceStride:    max(int(w.EstimateAppendCount()/float64(max(interval, 1))/tracedBlockCount), 1),
 		SnapshotPeriod: min(period.Truncate(minSnapshotPeriod)+minSnapshotPeriod, maxSnapshotPeriod),
 	}
 }
@@ -78,4 +85,26 @@ func (s *Sampling) FindSample(creator int, sequence uint64) (index int, isSample
 		index++
 	}
 	return index, sampled == sequence
+}
+
+// ListTracedSequences returns the sequences of the creator's traced blocks from first to last.
+func (s *Sampling) ListTracedSequences(creator int, first, last uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		index, _ := s.FindSample(creator, max(first, s.GetHistoryHead(creator)+1))
+		// The creator's index shifts the stride, so that a creator with fewer samples can have a traced one.
+		index += (s.TraceStride - (index+creator)%s.TraceStride) % s.TraceStride
+		for ; ; index += s.TraceStride {
+			if sequence := s.GetSampleSequence(creator, index); sequence > last || !yield(sequence) {
+				return
+			}
+		}
+	}
+}
+
+// IsTraced reports whether a block is followed through the stages of every node.
+func (s *Sampling) IsTraced(creator int, sequence uint64) bool {
+	for range s.ListTracedSequences(creator, sequence, sequence) {
+		return true
+	}
+	return false
 }

@@ -67,6 +67,9 @@ func (c *Clock) Now() time.Duration {
 	return BeforeStart
 }
 
+// Convert returns the reading at a time of this machine's wall clock. The start must be set.
+func (c *Clock) Convert(at time.Time) time.Duration { return at.Sub(*c.start.Load()) }
+
 // SleepUntil waits until the clock reads at. It returns false if ctx ends first.
 func (c *Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 	return ctxtime.Sleep(ctx, at-c.Now())

@@ -29,6 +29,7 @@ type merger struct {
 // node is a node's record with the offset that corrects its machine's clock.
 type node struct {
 	*result.Node
+	host        *result.Host
 	clockOffset time.Duration
 }
 
@@ -70,6 +71,7 @@ func Merge(machines []*result.Machine) (*Report, error) {
 	}
 	report.Figures = m.computeFigures()
 	report.Diagnosis = m.diagnose()
+	report.Stages = m.analyzeStages()
 	report.setVerdict()
 	return report, nil
 }
@@ -80,7 +82,7 @@ func (m *merger) collectRecords(machineCount int, clockOffsets map[int]time.Dura
 		isPresent[machine.Index] = true
 		for _, record := range machine.Nodes {
 			if m.workload.IsHonest(record.ID.Organization) {
-				m.nodes = append(m.nodes, &node{record, clockOffsets[machine.Index]})
+				m.nodes = append(m.nodes, &node{record, &machine.Host, clockOffsets[machine.Index]})
 			}
 		}
 		for _, record := range machine.Clients {

@@ -33,6 +33,7 @@ type Report struct {
 	Figures   map[string]histogram.Summary `json:"figures"`
 	Clocks    *Clocks                      `json:"clocks,omitempty"`
 	Diagnosis Diagnosis                    `json:"diagnosis"`
+	Stages    *Stages                      `json:"stages,omitempty"`
 }
 
 func (r *Report) setVerdict() {
@@ -51,6 +52,9 @@ func (r *Report) WriteText(output io.Writer, includesDiagnosis bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if includesDiagnosis {
 		r.Diagnosis.writeText(table)
+	}
+	if r.Stages != nil {
+		r.Stages.writeText(table)
 	}
 	r.writeFigures(table)
 	r.writeChecks(table)
