@@ -12,8 +12,12 @@ import (
 func TestStagesSplitThePathAcrossSkewedMachines(t *testing.T) {
 	const skew = 3 * time.Second
 	machines := buildRecords(`{"metric":"visibility_ms","at_most":100}`, 1, skew, getConstantDelay)
+	for index := range machines[0].Clients[0].Samples {
+		sample := &machines[0].Clients[0].Samples[index]
+		sample.Acknowledged = sample.Scheduled + time.Millisecond
+	}
 	// Each node's times are in milliseconds after the scheduled append, in the order of the fields of a Passage.
-	for index, times := range [][6]time.Duration{{-9, -8, -6, -5, -4, -3}, {30, 34, 35, 41, 42, 51}} {
+	for index, times := range [][6]time.Duration{{9, 10, 12, 13, 14, 15}, {30, 34, 35, 41, 42, 51}} {
 		machines[index].Run.Sampling.TraceStride = 4
 		trace := &result.Trace{}
 		for sequence := range machines[index].Run.Sampling.ListTracedSequences(0, 1, blockCount) {
@@ -29,8 +33,15 @@ func TestStagesSplitThePathAcrossSkewedMachines(t *testing.T) {
 	}
 	stages := mergeThroughFiles(t, machines).Stages
 	expected := [partCount]float64{
-		partPublication: -9, partVerification: 1 + 4, partSend: 2, partRead: 36, partGate: 7, partSync: 10,
-		partExposure: 29, partTotal: 80,
+		partAcknowledgement: 1,
+		partPublication:     8,
+		partVerification:    1 + 4,
+		partSend:            2,
+		partRead:            18,
+		partGate:            7,
+		partSync:            10,
+		partExposure:        29,
+		partTotal:           80,
 	}
 	for part, row := range stages.Parts {
 		if measured := row.MeanMS[lastColumn]; math.Abs(measured-expected[part]) > 0.01 {
