@@ -17,12 +17,12 @@ func TestStagesSplitThePathAcrossSkewedMachines(t *testing.T) {
 		sample.Acknowledged = sample.Scheduled + time.Millisecond
 	}
 	// Each node's times are in milliseconds after the scheduled append, in the order of the fields of a Passage.
-	for index, times := range [][6]time.Duration{{9, 10, 12, 13, 14, 15}, {30, 34, 35, 41, 42, 51}} {
+	for index, times := range [][6]uint64{{9, 10, 12, 13, 14, 15}, {30, 34, 35, 41, 42, 51}} {
 		machines[index].Run.Sampling.TraceStride = 4
 		trace := &result.Trace{}
 		for sequence := range machines[index].Run.Sampling.ListTracedSequences(0, 1, blockCount) {
 			getTime := func(field int) time.Duration {
-				return (time.Duration(sequence)*100+times[field])*time.Millisecond + time.Duration(index)*skew
+				return time.Duration(sequence*100+times[field])*time.Millisecond + time.Duration(index)*skew
 			}
 			trace.Passages = append(trace.Passages, result.Passage{
 				Block: result.Position{0, sequence}, Sender: workload.NodeID{}, Read: getTime(0), Verified: getTime(1),
