@@ -185,6 +185,7 @@ func (c *Client) withIdempotencyKey(request *lacev1.AppendRequest) *lacev1.Appen
 		References:     request.GetReferences(),
 		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keyCount.Add(1), 36),
 		KeyOwner:       request.GetKeyOwner(),
+		KeepsOrder:     request.GetKeepsOrder(),
 	}
 }
 

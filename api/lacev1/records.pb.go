@@ -101,7 +101,9 @@ type AppendRequest struct {
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Tells the caller's own retry from another caller's equal request. If it is set, the request fails with
 	// "already_exists" unless the key is unused, or was first used with the same value. Private.
-	KeyOwner      []byte `protobuf:"bytes,7,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	KeyOwner []byte `protobuf:"bytes,7,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// If an earlier record of the batch is "unavailable", so is this one, and a retry of the batch keeps their order.
+	KeepsOrder    bool `protobuf:"varint,8,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *AppendRequest) GetKeyOwner() []byte {
 		return x.KeyOwner
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetKeepsOrder() bool {
+	if x != nil {
+		return x.KeepsOrder
+	}
+	return false
 }
 
 // AppendResponse is the receipt of an append.
@@ -878,7 +887,7 @@ var File_lacev1_records_proto protoreflect.FileDescriptor
 
 const file_lacev1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf8\x01\n" +
+	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x02\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12=\n" +
 	"\feffective_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\veffectiveAt\x12\x14\n" +
@@ -888,7 +897,9 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"references\x18\x05 \x03(\tR\n" +
 	"references\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\tkey_owner\x18\a \x01(\fR\bkeyOwner\"\\\n" +
+	"\tkey_owner\x18\a \x01(\fR\bkeyOwner\x12\x1f\n" +
+	"\vkeeps_order\x18\b \x01(\bR\n" +
+	"keepsOrder\"\\\n" +
 	"\x0eAppendResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1c\n" +

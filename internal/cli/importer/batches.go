@@ -8,28 +8,30 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"runtime"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 const (
-	// A batch is small enough that the organization's other appends do not queue behind it for long.
+	// A batch is the unit of concurrent parsing.
 	batchLines = 256
 	batchBytes = 512 << 10
 	// maxLineBytes admits the largest record in base64, or as text with many escapes.
 	maxLineBytes = 32 << 20
-	// maxParsedAhead bounds the batches in memory.
-	maxParsedAhead = 8
+	// maxParsedAhead bounds the batches in memory, and lets the next window be parsed while one is in progress.
+	maxParsedAhead = maxWindowRecords / batchLines
 )
 
 // batch is a run of non-blank lines.
 type batch struct {
 	lineNumbers []int
 	lines       [][]byte
+	byteCount   int
 	// readError ended the input after these lines.
 	readError error
+	// isFollowed reports that the next batch was already read when this one was yielded.
+	isFollowed bool
 	// Closing parsed publishes records and failures. records has an element per line unless there are failures.
 	parsed   chan struct{}
 	records  []*lacev1.AppendRequest
@@ -53,7 +55,7 @@ func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] 
 	return func(yield func(*batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		batches := make(chan *batch, min(runtime.GOMAXPROCS(0), maxParsedAhead))
+		batches := make(chan *batch, maxParsedAhead)
 		// The reader is not awaited, because a read from a pipe cannot be interrupted.
 		go splitBatches(input, func(next *batch) bool {
 			select {
@@ -68,6 +70,7 @@ func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] 
 			select {
 			case next := <-batches:
 				<-next.parsed
+				next.isFollowed = len(batches) > 0
 				if len(next.lineNumbers) > 0 && !yield(next, nil) || errors.Is(next.readError, io.EOF) {
 					return
 				}
@@ -115,21 +118,21 @@ func splitBatches(input io.Reader, emit func(*batch) bool) {
 	scanner := bufio.NewScanner(textfile.NewReader(input))
 	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
 	scanner.Split(newLineSplitter(scanner))
-	current, byteCount, lineNumber := &batch{parsed: make(chan struct{})}, 0, 1
+	current, lineNumber := &batch{parsed: make(chan struct{})}, 1
 	for ; scanner.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(textfile.ByteOrderMark)))
 		if len(text) == 0 {
 			continue
 		}
-		if len(current.lines) == batchLines || byteCount > batchBytes {
+		if len(current.lines) == batchLines || current.byteCount > batchBytes {
 			if !emit(current) {
 				return
 			}
-			current, byteCount = &batch{parsed: make(chan struct{})}, 0
+			current = &batch{parsed: make(chan struct{})}
 		}
 		current.lines = append(current.lines, bytes.Clone(text))
 		current.lineNumbers = append(current.lineNumbers, lineNumber)
-		byteCount += len(text)
+		current.byteCount += len(text)
 	}
 	switch err := scanner.Err(); {
 	case err == nil:

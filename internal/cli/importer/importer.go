@@ -90,41 +90,48 @@ type Options struct {
 	OnReceipt func(Receipt) error
 }
 
-// Import appends the records of input. It sends no further batch once it learns that a line failed.
+// Import appends the records of input, and sends no further batch once a line has failed.
 func Import(ctx context.Context, api Appender, input io.Reader, options Options) (*Summary, error) {
 	p := &pipeline{api: api, originGuard: originGuard{Options: options}}
 	var malformed []LineError
 	var readError error
 	for next, err := range readBatches(ctx, input) {
-		readError = err
-		if err != nil {
+		if readError = err; err != nil {
 			break
 		}
-		malformed = next.failures
-		if len(malformed) > 0 {
+		if malformed = next.failures; len(malformed) > 0 {
 			break
 		}
-		if err := p.sendRecords(ctx, next.lineNumbers, next.records); err != nil {
+		p.lineNumbers, p.records = append(p.lineNumbers, next.lineNumbers...), append(p.records, next.records...)
+		p.byteCount += next.byteCount
+		if next.isFollowed && len(p.records) < p.window.getSize() && p.byteCount < maxWindowBytes {
+			continue
+		}
+		if err := p.sendRecords(ctx); err != nil {
 			return &p.summary, err
 		}
 		if len(p.summary.Failures) > 0 {
 			break
 		}
 	}
-	err := p.completeBatches(ctx, 0)
+	err := p.sendRecords(ctx)
 	failures := append(p.summary.Failures, malformed...)
 	p.summary.Failures = failures[:min(len(failures), maxFailures)]
 	return &p.summary, cmp.Or(err, readError)
 }
 
-// pipeline sends batches, and collects their results in the same order.
+// pipeline has one batch in progress at a time. A node commits a batch as a whole and in order, whereas a later batch
+// could overtake one that the client repeats. See journal/import-order.md.
 type pipeline struct {
 	originGuard
 	api         Appender
 	recordCount int
-	inProgress  []sentBatch
 	window      window
 	summary     Summary
+	// records are parsed and unsent. Their lines have byteCount bytes.
+	records     []*lacev1.AppendRequest
+	lineNumbers []int
+	byteCount   int
 	// hasSentDefaultKey is set from the first record without a key. isFirstKeyExplicit means that the first record
 	// spells out its own default key.
 	hasSentDefaultKey, isFirstKeyExplicit bool
@@ -132,17 +139,12 @@ type pipeline struct {
 	highestSequence uint64
 }
 
-type sentBatch struct {
-	lineNumbers   []int
-	hasDefaultKey []bool
-	sentAt        time.Time
-	wait          func(context.Context) (*lacev1.BatchAppendResponse, error)
-}
-
 func lacksKey(record *lacev1.AppendRequest) bool { return record.GetIdempotencyKey() == "" }
 
-// sendRecords sends records in batches that fit the window, until a line fails.
-func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
+// sendRecords sends the unsent records in batches that fit the window, until a line fails.
+func (p *pipeline) sendRecords(ctx context.Context) error {
+	records, lineNumbers := p.records, p.lineNumbers
+	p.records, p.lineNumbers, p.byteCount = nil, nil, 0
 	for len(records) > 0 && len(p.summary.Failures) == 0 {
 		count := min(len(records), p.window.getSize())
 		// The first record with a default key waits for all before it, and nothing follows until it is accepted.
@@ -151,9 +153,6 @@ func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records [
 		if isGuarded && !lacksKey(records[0]) {
 			count = slices.IndexFunc(records, lacksKey)
 		} else if isGuarded {
-			if err := p.completeBatches(ctx, 0); err != nil || len(p.summary.Failures) > 0 {
-				return err
-			}
 			var err error
 			if firstKey, err = p.selectFirstKey(ctx); err != nil {
 				return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
@@ -162,28 +161,27 @@ func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records [
 				count = 1
 			}
 		}
-		// The first response moves the client to the leader, and references are confirmed before
-		// they are ordered. In both cases a later batch could overtake this one.
-		mustComplete := isGuarded || p.recordCount == 0 || slices.ContainsFunc(records[:count], hasReferences)
-		p.startAppend(lineNumbers[:count], records[:count], firstKey)
-		lineNumbers, records = lineNumbers[count:], records[count:]
-		remainingCount := min(p.window.getSize()/batchLines, maxBatchesInProgress) - 1
-		if mustComplete || remainingCount < 0 {
-			remainingCount = 0
-		}
-		if err := p.completeBatches(ctx, remainingCount); err != nil {
+		if err := p.appendBatch(ctx, lineNumbers[:count], records[:count], firstKey); err != nil {
 			return err
 		}
+		lineNumbers, records = lineNumbers[count:], records[count:]
 	}
 	return nil
 }
 
-func hasReferences(record *lacev1.AppendRequest) bool { return len(record.GetReferences()) > 0 }
-
-// startAppend sends a batch. firstKey is empty unless the batch starts with the first record without a key.
-func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendRequest, firstKey string) {
+// appendBatch sends a batch and records its results. firstKey is empty unless the batch starts with the first record
+// without a key.
+func (p *pipeline) appendBatch(
+	ctx context.Context,
+	lineNumbers []int,
+	records []*lacev1.AppendRequest,
+	firstKey string,
+) error {
 	hasDefaultKey := make([]bool, len(records))
+	isAfterReference := false
 	for i, record := range records {
+		// Only a record with references can be unavailable by itself.
+		record.KeepsOrder, isAfterReference = isAfterReference, isAfterReference || len(record.GetReferences()) > 0
 		p.recordCount++
 		if hasDefaultKey[i] = lacksKey(record); hasDefaultKey[i] {
 			record.IdempotencyKey = formatDefaultKey(p.Name, p.recordCount)
@@ -194,28 +192,20 @@ func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendReques
 	if firstKey != "" {
 		p.hasSentDefaultKey, records[0].IdempotencyKey, records[0].KeyOwner = true, firstKey, p.KeyOwner
 	}
-	wait := p.api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records})
-	p.inProgress = append(p.inProgress, sentBatch{lineNumbers, hasDefaultKey, time.Now(), wait})
-}
-
-// completeBatches waits for the oldest batches until remainingCount are in progress.
-func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) error {
-	for ; len(p.inProgress) > remainingCount; p.inProgress = p.inProgress[1:] {
-		oldest := p.inProgress[0]
-		response, err := oldest.wait(ctx)
-		if err != nil {
-			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
+	sentAt := time.Now()
+	response, err := p.api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records})(ctx)
+	if err != nil {
+		return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
+	}
+	p.window.recordBatch(response.GetResults(), time.Since(sentAt))
+	for i, result := range response.GetResults() {
+		if hasDefaultKey[i] {
+			result = p.checkResult(result)
 		}
-		p.window.recordBatch(response.GetResults(), time.Since(oldest.sentAt))
-		for i, result := range response.GetResults() {
-			if oldest.hasDefaultKey[i] {
-				result = p.checkResult(result)
-			}
-			p.clearRetryFlag(result.GetReceipt(), oldest.hasDefaultKey[i])
-			if receipt, hasBlock := p.summary.addResult(oldest.lineNumbers[i], result); hasBlock && p.OnReceipt != nil {
-				if err := p.OnReceipt(receipt); err != nil {
-					return err
-				}
+		p.clearRetryFlag(result.GetReceipt(), hasDefaultKey[i])
+		if receipt, hasBlock := p.summary.addResult(lineNumbers[i], result); hasBlock && p.OnReceipt != nil {
+			if err := p.OnReceipt(receipt); err != nil {
+				return err
 			}
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
@@ -74,11 +75,11 @@ func testInterruptedImport(t *testing.T) {
 	for i := range recordCount {
 		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
 	}
-	chain := &fakeChain{failingCall: 24} // The window is full by then.
+	chain := &fakeChain{failingCall: 12}
 	first, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
 	storedCount := len(chain.records)
-	if err == nil || storedCount != first.AppendedCount+maxWindowRecords {
-		t.Fatalf("Import = %+v, %v with %d records, expected a failure with one window in progress", first, err, storedCount)
+	if err == nil || storedCount <= first.AppendedCount || storedCount > first.AppendedCount+maxWindowRecords {
+		t.Fatalf("Import = %+v, %v with %d records, expected a failure with one batch in progress", first, err, storedCount)
 	}
 	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
 	if err != nil || summary.DuplicateCount != storedCount ||
@@ -94,6 +95,51 @@ func testInterruptedImport(t *testing.T) {
 	summary, err = Import(t.Context(), chain, strings.NewReader("\n{\"payload\":\"other\"}"), Options{Name: "name"})
 	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
 		t.Errorf("Import of other content = %+v, %v, expected a failure of line 2", summary, err)
+	}
+}
+
+// retryingChain loses every third request, and repeats it only when its response is awaited, as the client does.
+type retryingChain struct {
+	fakeChain
+	requestCount int
+}
+
+func (c *retryingChain) StartBatchAppend(
+	request *lacev1.BatchAppendRequest,
+) func(context.Context) (*lacev1.BatchAppendResponse, error) {
+	if c.requestCount++; c.requestCount%3 != 0 {
+		return c.fakeChain.StartBatchAppend(request)
+	}
+	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+		return c.fakeChain.StartBatchAppend(request)(ctx)
+	}
+}
+
+func TestImportKeepsTheOrderOfRepeatedBatches(t *testing.T) {
+	const recordCount = 4 * maxWindowRecords
+	var file strings.Builder
+	for i := range recordCount {
+		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
+	}
+	chain := &retryingChain{}
+	_, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
+	if err != nil || len(chain.records) != recordCount {
+		t.Fatalf("Import stores %d records with error %v, expected %d", len(chain.records), err, recordCount)
+	}
+	for i, record := range chain.records {
+		if string(record.GetPayload()) != fmt.Sprint(i) {
+			t.Fatalf("record %d has payload %q", i, record.GetPayload())
+		}
+	}
+}
+
+func TestRecordsAfterAReferenceKeepOrder(t *testing.T) {
+	reference := block.ID{Sequence: 1}.String()
+	file := `{"payload":1}` + "\n" + `{"payload":2,"references":["` + reference + `"]}` + "\n" + `{"payload":3}`
+	chain := &fakeChain{}
+	_, err := Import(t.Context(), chain, strings.NewReader(file), Options{Name: "name"})
+	if err != nil || len(chain.records) != 3 || !chain.records[2].GetKeepsOrder() {
+		t.Fatalf("Import stores %v with error %v, expected keeps_order in the third record", chain.records, err)
 	}
 }
 

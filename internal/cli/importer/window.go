@@ -8,9 +8,9 @@ import (
 
 const (
 	minWindowRecords = 16
-	// maxBatchesInProgress lets a node hash, replicate and sign different batches at the same time.
-	maxBatchesInProgress = 8
-	maxWindowRecords     = maxBatchesInProgress * batchLines
+	// A full window amortizes a round of Raft, and the organization's other appends do not queue behind it for long.
+	maxWindowRecords = lacev1.MaxBatchRecords
+	maxWindowBytes   = 8 * batchBytes
 	// A window can double after its last batch within targetLatency. Twice that is well below the 5 s after which a
 	// node fails a request.
 	targetLatency = time.Second

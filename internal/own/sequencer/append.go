@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"crypto"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -34,6 +35,7 @@ type appendRecord struct {
 	keyOwner string
 	// duplicateOf is the block that has used the idempotency key.
 	duplicateOf uint64
+	keepsOrder  bool
 }
 
 func (b *appendBatch) isUndecided(i int) bool {
@@ -164,7 +166,9 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendR
 			item.Header.Pointers = append(item.Header.Pointers, pointer)
 		}
 	}
-	return appendRecord{item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner}, nil
+	return appendRecord{
+		item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner, keepsOrder: request.KeepsOrder,
+	}, nil
 }
 
 func validateRequest(request *AppendRequest, metadata *block.Metadata) error {
@@ -279,6 +283,7 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error) {
 	var proposal ownchain.Proposal
 	var proposed []int
+	var retryableErr error
 	for i := range batch.records {
 		record := &batch.records[i]
 		if record.duplicateOf != 0 {
@@ -288,6 +293,11 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 			if batch.isUndecided(i) {
 				batch.results[i].Err = referenceErrs[pointer.ID]
 			}
+		}
+		if errors.Is(batch.results[i].Err, ErrUnavailable) {
+			retryableErr = batch.results[i].Err
+		} else if record.keepsOrder && batch.isUndecided(i) {
+			batch.results[i].Err = retryableErr
 		}
 		if batch.isUndecided(i) {
 			proposed = append(proposed, i)

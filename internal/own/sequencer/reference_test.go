@@ -93,3 +93,17 @@ func TestReferenceIsUnknownOnlyIfAllThreeNodesLackIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRecordsThatKeepOrderFailWithAnUnavailableReference(t *testing.T) {
+	c := startCluster(t, 1)
+	leader := c.findLeader()
+	unshared := c.consortium.Members[1].NewChain().Extend(1)
+	leader.storeRange(unshared)
+	requests := []sequencer.AppendRequest{c.newRequest(), c.newRequest(), c.newRequest(), c.newRequest()}
+	requests[0].KeepsOrder, requests[2].KeepsOrder = true, true
+	requests[1].References = []block.ID{unshared.LastID()}
+	results := c.waitForResults(leader.startAppend(requests...))
+	for i, expected := range []error{nil, sequencer.ErrUnavailable, sequencer.ErrUnavailable, nil} {
+		c.checkError(results[i].Err, expected)
+	}
+}

@@ -69,6 +69,8 @@ type AppendRequest struct {
 	IdempotencyKey string
 	// KeyOwner, if not empty, makes the request a retry only of one that had the same value.
 	KeyOwner string
+	// KeepsOrder passes the ErrUnavailable of an earlier request of the batch on to this one.
+	KeepsOrder bool
 }
 
 // Batch is the arguments of one Append.
