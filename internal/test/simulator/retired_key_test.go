@@ -33,6 +33,10 @@ func TestRetiredKeyCannotSignTheNextBlock(t *testing.T) {
 			s.failf("P2: %v exposes the block that the retired key has signed", node)
 		}
 	}
+	// Beside the next block, which has its sequence, the forgery would be a proof: a leaked key can convict its owner.
+	thief.SetBehaviors(0)
+	thief.Attack(func(a *adversary.Adversary) { a.ServePack(nil) })
+	s.Clock.RunFor(time.Second)
 	victim.appendAndWait(1)
 	s.CheckFinalState()
 }
