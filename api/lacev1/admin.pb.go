@@ -649,6 +649,87 @@ func (*RotateSigningKeyResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_admin_proto_rawDescGZIP(), []int{10}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_lacev1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+type FinalizeUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The protocol version that all three nodes have stored.
+	FinalizedVersion uint32 `protobuf:"varint,1,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_lacev1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FinalizeUpgradeResponse) GetFinalizedVersion() uint32 {
+	if x != nil {
+		return x.FinalizedVersion
+	}
+	return 0
+}
+
 var File_lacev1_admin_proto protoreflect.FileDescriptor
 
 const file_lacev1_admin_proto_rawDesc = "" +
@@ -692,7 +773,10 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
 	"credential\"\x1a\n" +
-	"\x18RotateSigningKeyResponse*f\n" +
+	"\x18RotateSigningKeyResponse\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"F\n" +
+	"\x17FinalizeUpgradeResponse\x12+\n" +
+	"\x11finalized_version\x18\x01 \x01(\rR\x10finalizedVersion*f\n" +
 	"\rRecoveryScope\x12\x1e\n" +
 	"\x1aRECOVERY_SCOPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_SCOPE_SIBLINGS\x10\x01\x12\x18\n" +
@@ -711,7 +795,7 @@ func file_lacev1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_lacev1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lacev1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_lacev1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lacev1_admin_proto_goTypes = []any{
 	(RecoveryScope)(0),               // 0: lace.v1.RecoveryScope
 	(*SubmitUpdateRequest)(nil),      // 1: lace.v1.SubmitUpdateRequest
@@ -725,11 +809,13 @@ var file_lacev1_admin_proto_goTypes = []any{
 	(*ReloadResponse)(nil),           // 9: lace.v1.ReloadResponse
 	(*RotateSigningKeyRequest)(nil),  // 10: lace.v1.RotateSigningKeyRequest
 	(*RotateSigningKeyResponse)(nil), // 11: lace.v1.RotateSigningKeyResponse
-	(*timestamppb.Timestamp)(nil),    // 12: google.protobuf.Timestamp
+	(*FinalizeUpgradeRequest)(nil),   // 12: lace.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),  // 13: lace.v1.FinalizeUpgradeResponse
+	(*timestamppb.Timestamp)(nil),    // 14: google.protobuf.Timestamp
 }
 var file_lacev1_admin_proto_depIdxs = []int32{
 	5,  // 0: lace.v1.ListAccessLogResponse.entries:type_name -> lace.v1.AccessLogEntry
-	12, // 1: lace.v1.AccessLogEntry.time:type_name -> google.protobuf.Timestamp
+	14, // 1: lace.v1.AccessLogEntry.time:type_name -> google.protobuf.Timestamp
 	0,  // 2: lace.v1.OverrideRecoveryRequest.scope:type_name -> lace.v1.RecoveryScope
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
@@ -750,7 +836,7 @@ func file_lacev1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_admin_proto_rawDesc), len(file_lacev1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,6 +84,9 @@ const (
 	// LaceServiceRotateSigningKeyProcedure is the procedure name of the LaceService's RotateSigningKey
 	// RPC.
 	LaceServiceRotateSigningKeyProcedure = "/lace.v1.LaceService/RotateSigningKey"
+	// LaceServiceFinalizeUpgradeProcedure is the procedure name of the LaceService's FinalizeUpgrade
+	// RPC.
+	LaceServiceFinalizeUpgradeProcedure = "/lace.v1.LaceService/FinalizeUpgrade"
 )
 
 var (
@@ -290,6 +293,13 @@ var (
 			Procedure:  LaceServiceRotateSigningKeyProcedure,
 		}
 	})
+	laceServiceFinalizeUpgradeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("FinalizeUpgrade"),
+			Procedure:  LaceServiceFinalizeUpgradeProcedure,
+		}
+	})
 )
 
 // LaceServiceClient is a client for the lace.v1.LaceService service.
@@ -354,6 +364,8 @@ type LaceServiceClient interface {
 	Reload(context.Context, *ReloadRequest) (*ReloadResponse, error)
 	// RotateSigningKey puts a new signing key into effect. Right: administer.
 	RotateSigningKey(context.Context, *RotateSigningKeyRequest) (*RotateSigningKeyResponse, error)
+	// FinalizeUpgrade enables the storage formats of the nodes' release, and ends downgrades. Right: administer.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 }
 
 // NewLaceServiceClient constructs a client for the lace.v1.LaceService service. Multiple service
@@ -542,6 +554,8 @@ type LaceServiceHandler interface {
 	Reload(context.Context, *ReloadRequest) (*ReloadResponse, error)
 	// RotateSigningKey puts a new signing key into effect. Right: administer.
 	RotateSigningKey(context.Context, *RotateSigningKeyRequest) (*RotateSigningKeyResponse, error)
+	// FinalizeUpgrade enables the storage formats of the nodes' release, and ends downgrades. Right: administer.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 }
 
 // RegisterLaceServiceHandler registers svc as the lace.v1.LaceService implementation on server.
@@ -577,6 +591,7 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceOverrideRecoverySpec(), Handler: adapter.overrideRecovery},
 		connect.Method{Spec: laceServiceReloadSpec(), Handler: adapter.reload},
 		connect.Method{Spec: laceServiceRotateSigningKeySpec(), Handler: adapter.rotateSigningKey},
+		connect.Method{Spec: laceServiceFinalizeUpgradeSpec(), Handler: adapter.finalizeUpgrade},
 	)
 }
 
@@ -783,6 +798,10 @@ func (UnimplementedLaceServiceHandler) Reload(context.Context, *ReloadRequest) (
 
 func (UnimplementedLaceServiceHandler) RotateSigningKey(context.Context, *RotateSigningKeyRequest) (*RotateSigningKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.RotateSigningKey is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.FinalizeUpgrade is not implemented")
 }
 
 type laceServiceClient struct {
@@ -1016,6 +1035,14 @@ func (c *laceServiceClient) Reload(ctx context.Context, req *ReloadRequest) (*Re
 func (c *laceServiceClient) RotateSigningKey(ctx context.Context, req *RotateSigningKeyRequest) (*RotateSigningKeyResponse, error) {
 	var res RotateSigningKeyResponse
 	if err := c.client.CallUnary(ctx, laceServiceRotateSigningKeySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) FinalizeUpgrade(ctx context.Context, req *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	var res FinalizeUpgradeResponse
+	if err := c.client.CallUnary(ctx, laceServiceFinalizeUpgradeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1341,6 +1368,18 @@ func (h laceServiceHandler) rotateSigningKey(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.RotateSigningKey(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) finalizeUpgrade(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req FinalizeUpgradeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FinalizeUpgrade(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\x84\x11\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xda\x11\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
@@ -56,7 +56,8 @@ const file_lacev1_service_proto_rawDesc = "" +
 	"\rListAccessLog\x12\x1d.lace.v1.ListAccessLogRequest\x1a\x1e.lace.v1.ListAccessLogResponse\x12W\n" +
 	"\x10OverrideRecovery\x12 .lace.v1.OverrideRecoveryRequest\x1a!.lace.v1.OverrideRecoveryResponse\x129\n" +
 	"\x06Reload\x12\x16.lace.v1.ReloadRequest\x1a\x17.lace.v1.ReloadResponse\x12W\n" +
-	"\x10RotateSigningKey\x12 .lace.v1.RotateSigningKeyRequest\x1a!.lace.v1.RotateSigningKeyResponseB)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
+	"\x10RotateSigningKey\x12 .lace.v1.RotateSigningKeyRequest\x1a!.lace.v1.RotateSigningKeyResponse\x12T\n" +
+	"\x0fFinalizeUpgrade\x12\x1f.lace.v1.FinalizeUpgradeRequest\x1a .lace.v1.FinalizeUpgradeResponseB)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
 var file_lacev1_service_proto_goTypes = []any{
 	(*AppendRequest)(nil),            // 0: lace.v1.AppendRequest
@@ -88,35 +89,37 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*OverrideRecoveryRequest)(nil),  // 26: lace.v1.OverrideRecoveryRequest
 	(*ReloadRequest)(nil),            // 27: lace.v1.ReloadRequest
 	(*RotateSigningKeyRequest)(nil),  // 28: lace.v1.RotateSigningKeyRequest
-	(*AppendResponse)(nil),           // 29: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 30: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 31: lace.v1.StreamAppendResponse
-	(*GetContentResponse)(nil),       // 32: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 33: lace.v1.EraseResponse
-	(*GetBlockResponse)(nil),         // 34: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 35: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 36: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 37: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 38: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 39: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 40: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 41: lace.v1.CheckDisclosureResponse
-	(*RecordProposalResponse)(nil),   // 42: lace.v1.RecordProposalResponse
-	(*ImportDecisionResponse)(nil),   // 43: lace.v1.ImportDecisionResponse
-	(*GetDecisionResponse)(nil),      // 44: lace.v1.GetDecisionResponse
-	(*ListDecisionsResponse)(nil),    // 45: lace.v1.ListDecisionsResponse
-	(*WatchDecisionsResponse)(nil),   // 46: lace.v1.WatchDecisionsResponse
-	(*RecordVerdictResponse)(nil),    // 47: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 48: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 49: lace.v1.ExportResponse
-	(*GetStatusResponse)(nil),        // 50: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 51: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 52: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 53: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 54: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 55: lace.v1.OverrideRecoveryResponse
-	(*ReloadResponse)(nil),           // 56: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 57: lace.v1.RotateSigningKeyResponse
+	(*FinalizeUpgradeRequest)(nil),   // 29: lace.v1.FinalizeUpgradeRequest
+	(*AppendResponse)(nil),           // 30: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 31: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 32: lace.v1.StreamAppendResponse
+	(*GetContentResponse)(nil),       // 33: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 34: lace.v1.EraseResponse
+	(*GetBlockResponse)(nil),         // 35: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 36: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 37: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 38: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 39: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 40: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 41: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 42: lace.v1.CheckDisclosureResponse
+	(*RecordProposalResponse)(nil),   // 43: lace.v1.RecordProposalResponse
+	(*ImportDecisionResponse)(nil),   // 44: lace.v1.ImportDecisionResponse
+	(*GetDecisionResponse)(nil),      // 45: lace.v1.GetDecisionResponse
+	(*ListDecisionsResponse)(nil),    // 46: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsResponse)(nil),   // 47: lace.v1.WatchDecisionsResponse
+	(*RecordVerdictResponse)(nil),    // 48: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 49: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 50: lace.v1.ExportResponse
+	(*GetStatusResponse)(nil),        // 51: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 52: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 53: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 54: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 55: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 56: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 57: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 58: lace.v1.RotateSigningKeyResponse
+	(*FinalizeUpgradeResponse)(nil),  // 59: lace.v1.FinalizeUpgradeResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
@@ -148,37 +151,39 @@ var file_lacev1_service_proto_depIdxs = []int32{
 	26, // 26: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
 	27, // 27: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
 	28, // 28: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	29, // 29: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	30, // 30: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	31, // 31: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	32, // 32: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	33, // 33: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	34, // 34: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	35, // 35: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	36, // 36: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	37, // 37: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	38, // 38: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	39, // 39: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	40, // 40: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	41, // 41: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	42, // 42: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
-	43, // 43: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
-	44, // 44: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
-	45, // 45: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
-	46, // 46: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
-	47, // 47: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	48, // 48: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	49, // 49: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	50, // 50: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	51, // 51: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	52, // 52: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	53, // 53: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	54, // 54: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	55, // 55: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	56, // 56: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	57, // 57: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	29, // [29:58] is the sub-list for method output_type
-	0,  // [0:29] is the sub-list for method input_type
+	29, // 29: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
+	30, // 30: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	31, // 31: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	32, // 32: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	33, // 33: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	34, // 34: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	35, // 35: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	36, // 36: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	37, // 37: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	38, // 38: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	39, // 39: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	40, // 40: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	41, // 41: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	42, // 42: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	43, // 43: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
+	44, // 44: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
+	45, // 45: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
+	46, // 46: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
+	47, // 47: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
+	48, // 48: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	49, // 49: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	50, // 50: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	51, // 51: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	52, // 52: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	53, // 53: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	54, // 54: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	55, // 55: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	56, // 56: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	57, // 57: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	58, // 58: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	59, // 59: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
+	30, // [30:60] is the sub-list for method output_type
+	0,  // [0:30] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -103,9 +103,13 @@ type GetStatusResponse struct {
 	// Since when, and why, the node has exposed none of the new blocks that its neighbors hold. Empty while it advances.
 	StallReason string `protobuf:"bytes,26,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
 	// For how long the stored decision states have been behind the node's blocks. It delays readiness only after a start.
-	DecisionLag   *durationpb.Duration `protobuf:"bytes,30,opt,name=decision_lag,json=decisionLag,proto3" json:"decision_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecisionLag *durationpb.Duration `protobuf:"bytes,30,opt,name=decision_lag,json=decisionLag,proto3" json:"decision_lag,omitempty"`
+	// The highest protocol version that the node speaks. It also speaks the one before. Version 4 leaves both unset.
+	ProtocolVersion uint32 `protobuf:"varint,40,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The version below which no node of the organization can run. New storage formats wait for it.
+	FinalizedVersion uint32 `protobuf:"varint,41,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -327,6 +331,20 @@ func (x *GetStatusResponse) GetDecisionLag() *durationpb.Duration {
 	return nil
 }
 
+func (x *GetStatusResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFinalizedVersion() uint32 {
+	if x != nil {
+		return x.FinalizedVersion
+	}
+	return 0
+}
+
 // ClusterStatus describes the Raft group that orders the own chain.
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -467,8 +485,10 @@ type LinkStatus struct {
 	RoundTrip         *durationpb.Duration   `protobuf:"bytes,5,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	LagBlocks         uint64                 `protobuf:"varint,6,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
 	SubscriptionCount uint32                 `protobuf:"varint,7,opt,name=subscription_count,json=subscriptionCount,proto3" json:"subscription_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest protocol version that both ends speak.
+	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -546,6 +566,13 @@ func (x *LinkStatus) GetLagBlocks() uint64 {
 func (x *LinkStatus) GetSubscriptionCount() uint32 {
 	if x != nil {
 		return x.SubscriptionCount
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -1342,8 +1369,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb9\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\x91\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1378,7 +1404,9 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x0fvoid_amendments\x18\x18 \x03(\tR\x0evoidAmendments\x126\n" +
 	"\fretired_keys\x18\x19 \x03(\v2\x13.lace.v1.RetiredKeyR\vretiredKeys\x12!\n" +
 	"\fstall_reason\x18\x1a \x01(\tR\vstallReason\x12<\n" +
-	"\fdecision_lag\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\vdecisionLag\x1a;\n" +
+	"\fdecision_lag\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\vdecisionLag\x12)\n" +
+	"\x10protocol_version\x18( \x01(\rR\x0fprotocolVersion\x12+\n" +
+	"\x11finalized_version\x18) \x01(\rR\x10finalizedVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -1399,7 +1427,7 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x0fpending_repairs\x18\n" +
 	" \x01(\x04R\x0ependingRepairs\x12\x16\n" +
 	"\x06paired\x18\v \x01(\bR\x06pairedB\x0f\n" +
-	"\r_leader_index\"\x86\x02\n" +
+	"\r_leader_index\"\xb1\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
@@ -1412,7 +1440,9 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"round_trip\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12\x1d\n" +
 	"\n" +
 	"lag_blocks\x18\x06 \x01(\x04R\tlagBlocks\x12-\n" +
-	"\x12subscription_count\x18\a \x01(\rR\x11subscriptionCount\"\x94\x01\n" +
+	"\x12subscription_count\x18\a \x01(\rR\x11subscriptionCount\x12)\n" +
+	"\x10protocol_version\x18\n" +
+	" \x01(\rR\x0fprotocolVersion\"\x94\x01\n" +
 	"\bDownLink\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +

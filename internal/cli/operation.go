@@ -18,6 +18,7 @@ func newOperationCommands(env *environment) []*cobra.Command {
 			newTokenCreateCommand(env), newTokenListCommand(env), newTokenRevokeCommand(env)),
 		newAPICertificateCommand(env),
 		newReloadCommand(env),
+		newFinalizeUpgradeCommand(env),
 		newOverrideCommand(env),
 		newBackupCommand(env),
 		newRestoreCommand(env),

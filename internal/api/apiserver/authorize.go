@@ -78,6 +78,7 @@ var policies = map[string]policy{
 	lacev1.LaceServiceListAccessLogProcedure:    {right: auth.Administer},
 	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceReloadProcedure:           {right: auth.Administer, class: admission.Urgent},
+	lacev1.LaceServiceFinalizeUpgradeProcedure:  {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer, class: admission.Urgent},
 
 	lacev1.BackupPath: {right: auth.Administer}, // and auth.ReadContent

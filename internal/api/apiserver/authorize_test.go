@@ -37,7 +37,9 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		auth.Decide:      {"RecordVerdict"},
 		auth.ReadContent: {"GetContent", "Disclose", "ListDecisions", "WatchDecisions"},
 		auth.Erase:       {"Erase"},
-		auth.Administer:  {"SubmitUpdate", "ListAccessLog", "OverrideRecovery", "Reload", "RotateSigningKey"},
+		auth.Administer: {
+			"SubmitUpdate", "ListAccessLog", "OverrideRecovery", "Reload", "RotateSigningKey", "FinalizeUpgrade",
+		},
 		auth.ReadHeaders: {
 			"GetBlock", "ListBlocks", "WatchBlocks", "GetFrontier", "WatchFrontier", "GetWitnesses", "CheckDisclosure",
 			"Export", "GetStatus", "GetRoster", "ListEvidence", "ListVerdicts", "GetDecision",

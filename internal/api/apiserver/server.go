@@ -64,6 +64,7 @@ type Sequencer interface {
 	CheckLostErasures(done func(areRecorded bool, err error))
 	GetAdoptedSequence(done func(sequence uint64, err error))
 	RotateKey(credential block.Credential, done func(error))
+	FinalizeUpgrade(done func(error))
 	OverrideSiblings()
 	OverridePeers()
 	ExcludePeers(members []block.MemberID)

@@ -33,4 +33,8 @@ func (f *Finalized) Get() Version {
 }
 
 // Raise publishes version, once the data directory refuses every program below it. Only one goroutine calls it.
-func (f *Finalized) Raise(version Version) { f.version.Store(uint32(max(version, f.Get()))) }
+func (f *Finalized) Raise(version Version) {
+	if version > f.Get() {
+		f.version.Store(uint32(version))
+	}
+}

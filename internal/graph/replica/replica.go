@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
@@ -42,6 +43,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Store     *blockstore.Store
+	// Finalized is the version that the organization has finalized. It can rise at any time, and may be nil.
+	Finalized *protocol.Finalized
 	// Space bounds what is added to Store. It may be nil.
 	Space *diskspace.Budget
 	// Roster is the genesis roster.

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -25,6 +26,8 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
@@ -80,6 +83,8 @@ type Core struct {
 	Store     *blockstore.Store
 	Replica   *replica.Replica
 	Sequencer *sequencer.Sequencer
+	// Finalized is the version that the organization has finalized.
+	Finalized *protocol.Finalized
 
 	keyring     sequencer.Keyring
 	graphMemory *replica.Memory
@@ -91,19 +96,27 @@ type Core struct {
 // returned Core, which holds the components that did open.
 func Open(options Options) (*Core, error) {
 	options.GraphMemory = cmp.Or(options.GraphMemory, &replica.Memory{})
-	c := &Core{keyring: options.Keyring, graphMemory: options.GraphMemory}
+	c := &Core{keyring: options.Keyring, graphMemory: options.GraphMemory, Finalized: &protocol.Finalized{}}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	var err error
+	// This comes first, so that no component touches the files of a later release. Other errors recur below.
+	finalized, err := ownchain.ReadFinalized(ownchain.Options{
+		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
+		NetworkID: options.Roster.NetworkID(), Member: options.Self.Member,
+	})
+	if errors.Is(err, raftlog.ErrLaterFormat) {
+		return c, err
+	}
+	c.Finalized.Raise(finalized)
 	c.Store, err = blockstore.Open(blockstore.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Graph),
-		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes,
+		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes, Finalized: c.Finalized,
 		ArchiveDirectory: options.ArchiveDirectory, LocalBytes: options.LocalBytes,
 		RunArchiveLookup: options.RunArchiveLookup, Logger: logger.With("component", "store"),
 	})
 	if err != nil {
 		return c, fmt.Errorf("open block store: %w", err)
 	}
-	if c.Replica, err = openReplica(options, c.Store, logger.With("component", "replica")); err != nil {
+	if c.Replica, err = c.openReplica(options, logger.With("component", "replica")); err != nil {
 		return c, fmt.Errorf("open replica: %w", err)
 	}
 	marks := datadir.Marks{FS: options.FS, Path: options.Directory}
@@ -113,7 +126,7 @@ func Open(options Options) (*Core, error) {
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
-		UnknownPeerWait: options.UnknownPeerWait, Space: options.Space,
+		UnknownPeerWait: options.UnknownPeerWait, Space: options.Space, Finalized: c.Finalized,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
@@ -128,7 +141,7 @@ func Open(options Options) (*Core, error) {
 
 // openReplica sets the peers before it returns, because a sequencer that
 // saw no peers would not wait for them to confirm its chain.
-func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) (*replica.Replica, error) {
+func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Replica, error) {
 	var opened atomic.Pointer[replica.Replica]
 	var barredOnce sync.Once
 	updatePeers := func() {
@@ -143,7 +156,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 	}
 	r, err := replica.New(replica.Options{
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
-		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
+		Store: c.Store, Finalized: c.Finalized, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,

@@ -40,6 +40,7 @@ type connection struct {
 	hasSentHello bool
 	hello        *clusterwire.Hello
 	refusedTicks int
+	finalization finalizationReports
 	session
 }
 
@@ -144,6 +145,10 @@ func (n *Node) HandleOpen(link network.Link) {
 			return nil
 		}
 		n.dropLink(peer)
+		if err := n.checkLinkVersion(link.Version()); err != nil {
+			link.Close(err)
+			return nil
+		}
 		peer.link = certified
 		peer.outgoing.Version, peer.incoming.Version = link.Version(), link.Version()
 		n.fence.announce()
@@ -200,6 +205,8 @@ func (n *Node) dropLink(peer *sibling) {
 
 func (n *Node) startSession(peer *sibling) {
 	peer.session = session{isAdmitted: true}
+	n.adoptVersion(peer.finalization.received.Version)
+	n.reportFinalization()
 	n.recovery.query(peer)
 	n.verifier.querySiblings()
 	if n.consensus.isStarted() {

@@ -35,6 +35,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -104,6 +105,8 @@ type Options struct {
 	Executor    *Executor
 	Application Application
 	Log         *raftlog.Log
+	// Finalized is raised once the log has stored a version.
+	Finalized *protocol.Finalized
 	// FS and Directory hold the file RecordFileName.
 	FS        vfs.FS
 	Directory string
@@ -400,6 +403,8 @@ func (n *Node) Advance() error {
 			return err
 		}
 	}
+	n.finalizeBootstrap()
+	n.reportFinalization()
 	n.pairing.answerReleaseQueries()
 	n.reportExcludedSiblings()
 	n.record.startWrite()
@@ -469,6 +474,10 @@ func (n *Node) advanceRound() error {
 func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	if hello, isHello := message.(*clusterwire.Hello); isHello {
 		return n.handleHello(peer, hello)
+	}
+	if report, isReport := message.(*clusterwire.Finalization); isReport {
+		n.handleFinalization(peer, report)
+		return nil
 	}
 	if !peer.isAdmitted {
 		return nil

@@ -52,6 +52,7 @@ var prototypes = []Message{
 	&HistoryQuery{}, &HistoryAnswer{},
 	&RelayedRelease{},
 	// The types from here on exist from protocol.V5.
+	&Finalization{},
 }
 
 const version4TypeCount = 32
@@ -128,6 +129,11 @@ func (all *Certificates) Code(c *binenc.Codec) {
 		c.CodePrefixed(&encoding, maxCertificateBytes, "certificate")
 		all[nodeIndex] = string(encoding)
 	}
+}
+
+func (m *Finalization) code(c *binenc.Codec) {
+	binenc.CodeNumber(c, &m.Version, c.Version, "finalized version")
+	binenc.CodeNumber(c, &m.DurableVersion, m.Version, "durable version")
 }
 
 func (*SilenceNotice) code(*binenc.Codec) {}

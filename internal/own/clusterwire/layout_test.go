@@ -33,6 +33,11 @@ func fillValue(value reflect.Value, counter *uint64) {
 		for index := range value.NumField() {
 			fillValue(value.Field(index), counter)
 		}
+	case reflect.Uint32:
+		value.SetUint(*counter)
+		if value.Type() == reflect.TypeFor[protocol.Version]() {
+			value.SetUint(uint64(protocol.Current))
+		}
 	case reflect.Pointer:
 		value.Set(reflect.ValueOf(&raftpb.Message{Term: new(*counter), Entries: []*raftpb.Entry{{Data: []byte("data")}}}))
 	default:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -78,6 +79,9 @@ func (i Incarnation) IsBefore(other Incarnation) bool {
 		cmp.Compare(i.Nonce, other.Nonce),
 	) < 0
 }
+
+// Finalization reports the version below which the sender works with no sibling, and how far its disk has that.
+type Finalization struct{ Version, DurableVersion protocol.Version }
 
 // SilenceNotice tells a follower that its leader has had no response from it for too long.
 type SilenceNotice struct{}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
@@ -246,4 +247,9 @@ func (c *Chain) findKeyAfter(digest KeyDigest, afterSequence uint64) (uint64, er
 		return 0, nil
 	}
 	return c.keys.find(digest, afterSequence, c.head.Sequence)
+}
+
+// ReadFinalized returns the version that the chain's directory has finalized, without opening the chain.
+func ReadFinalized(options Options) (protocol.Version, error) {
+	return raftlog.ReadFinalized(options.FS, options.Directory, options.getIdentity())
 }

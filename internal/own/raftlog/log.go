@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -55,12 +56,13 @@ type Log struct {
 	fs        vfs.FS
 	directory string
 
-	state          state
-	isStateChanged bool
-	last           Position
-	endOffset      int64
-	durable        Position
-	durableOffset  int64
+	state            state
+	isStateChanged   bool
+	durableFinalized protocol.Finalized
+	last             Position
+	endOffset        int64
+	durable          Position
+	durableOffset    int64
 	// cache is a suffix of the log that includes every entry that is not durable, and none that is overwritten.
 	cache       []cachedEntry
 	cachedBytes int

@@ -21,7 +21,7 @@ type FilterFunc func(commandOffset int64, command, content []byte) error
 // fails with ErrChecksum at a corrupt entry, where the copy would end when it is
 // opened. It is safe for concurrent use.
 func (l *Log) WriteBackup(endOffset int64, create CreateFunc, filter FilterFunc) error {
-	initial := state{generation: 1, protectedOffset: endOffset}
+	initial := state{generation: 1, protectedOffset: endOffset, finalized: l.durableFinalized.Get()}
 	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
 	writer, err := create(stateFileName, int64(len(stateData)))
 	if err == nil {

@@ -59,6 +59,7 @@ func (l *Log) openState(open slotfile.OpenFunc, directory string) (intactCount u
 		return 0, err
 	}
 	l.state, intactCount, err = readState(l.stateFile, l.identity)
+	l.durableFinalized.Raise(l.state.finalized)
 	return intactCount, err
 }
 

@@ -6,16 +6,11 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
-const (
-	// formatVersion covers every file of the own chain's directory. A log of an earlier version is valid as it is, and
-	// its indexes are rebuilt. Version 3 keeps out the releases that would misread its idempotency keys and histories.
-	formatVersion       = 3
-	oldestFormatVersion = 1
-	stateSlotBytes      = 512
-)
+const stateSlotBytes = 512
 
 // stateLayout has no seed, so that a node can read the version and the identity of any state file.
 var stateLayout = slotfile.Layout{SlotBytes: stateSlotBytes}
@@ -36,10 +31,12 @@ type state struct {
 	// Only content before it is ever overwritten, so only content after it can
 	// tell a torn write by its checksum.
 	protectedOffset int64
+	// finalized is the argument of Log.Finalize, or 0.
+	finalized protocol.Version
 }
 
 func (s state) encode(identity Identity) []byte {
-	slot := append(make([]byte, 0, stateSlotBytes), formatVersion)
+	slot := append(make([]byte, 0, stateSlotBytes), s.getFormat())
 	slot = append(slot, identity[:]...)
 	for _, field := range []uint64{s.generation, s.term, s.vote, uint64(s.protectedOffset)} {
 		slot = binary.LittleEndian.AppendUint64(slot, field)
@@ -79,8 +76,12 @@ func readState(file *slotfile.File, identity Identity) (latest state, intactCoun
 }
 
 func decodeState(slot []byte, identity Identity) (state, error) {
-	if version := slot[0]; version < oldestFormatVersion || version > formatVersion {
-		return state{}, fmt.Errorf("own chain has format version %d, expected at most %d", version, formatVersion)
+	var finalized protocol.Version
+	switch version := protocol.Version(slot[0]); {
+	case version >= protocol.V5 && version <= protocol.Current:
+		finalized = version
+	case version < oldestFormat || version > unfinalizedFormat:
+		return state{}, fmt.Errorf("%w: it has format version %d, and this release %d", ErrLaterFormat, version, protocol.Current)
 	}
 	if Identity(slot[1:]) != identity {
 		return state{}, errors.New("own chain belongs to another member or network")
@@ -91,5 +92,6 @@ func decodeState(slot []byte, identity Identity) (state, error) {
 		term:            order.Uint64(fields[8:]),
 		vote:            order.Uint64(fields[16:]),
 		protectedOffset: int64(order.Uint64(fields[24:])),
+		finalized:       finalized,
 	}, nil
 }

@@ -276,6 +276,9 @@ func (l *Log) deallocateZeros(offset int64, data []byte) {
 func (l *Log) EndWrite() {
 	write := l.activeWrite
 	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
+	if write.state != nil {
+		l.durableFinalized.Raise(write.state.finalized)
+	}
 	l.durableOverwriteCount += uint64(len(write.overwrites) - write.largeCount)
 	l.erased.regions = appendErasedRegions(l.erased.regions, write.overwrites)
 	var overwrittenEnd int64

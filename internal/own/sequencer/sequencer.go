@@ -26,6 +26,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
@@ -90,6 +91,8 @@ type Options struct {
 	Store     *blockstore.Store
 	Graph     Graph
 	Keyring   Keyring
+	// Finalized is raised by the Sequencer. The default is a new value.
+	Finalized *protocol.Finalized
 	// Space bounds what is added to the log. It may be nil.
 	Space *diskspace.Budget
 	// Random supplies salts and jitter on the goroutines that call Append. The
@@ -181,6 +184,9 @@ func New(options Options) (*Sequencer, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.Finalized = cmp.Or(options.Finalized, &protocol.Finalized{})
+	_, finalized := chain.Log().GetFinalized()
+	options.Finalized.Raise(finalized)
 	random := rand.New(rand.NewChaCha8(seed))
 	s := &Sequencer{chain: chain, graph: options.Graph, onFailure: options.OnFailure}
 	s.adoptedSequence = chain.Head().Sequence
@@ -198,6 +204,7 @@ func New(options Options) (*Sequencer, error) {
 		Executor:    s.executor,
 		Application: application{s},
 		Log:         chain.Log(),
+		Finalized:   options.Finalized,
 		Self:        options.Self,
 		Random:      random,
 		Logger:      options.Logger,
