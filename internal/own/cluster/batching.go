@@ -1,6 +1,12 @@
 package cluster
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
 
 const (
 	// maxBatchedBytes is the size from which deferred entries amortize their packet and fsync.
@@ -12,7 +18,8 @@ const (
 )
 
 // batcher saves a third of a round's packets and fsyncs. The leader and one follower are a quorum, so the other
-// follower gets its entries with the next heartbeat, or as soon as a commit is late. Only timing depends on this.
+// follower gets its entries with the next heartbeat, or as soon as a commit is late. That one follower is the entry's
+// origin, or else the faster. Only timing depends on this.
 // See journal/append-rounds.md.
 type batcher struct {
 	*Options
@@ -73,12 +80,20 @@ func (b *batcher) recordCommit() {
 	}
 }
 
-// deferEntries reports whether the entries that were just queued for peer may wait.
-func (b *batcher) deferEntries(peer *sibling) bool {
-	if peer != b.batchedFollower || peer.outgoing.Size() >= maxBatchedBytes {
+// SendDeferred is Send for a message that waits for the next packet to the sibling, at the latest until a heartbeat.
+func (n *Node) SendDeferred(nodeIndex int, message clusterwire.Message) {
+	if peer := n.siblings.get(nodeIndex); peer.isAdmitted {
+		peer.outgoing.Add(message)
+	}
+}
+
+// deferEntries reports whether entries, which were just queued for peer, may wait.
+func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
+	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil {
 		return false
 	}
-	if peer.follower.awaitedIndex > b.consensus.commit || b.consensus.getTransferee() != nil {
+	isOtherAwaiting := b.siblings.getOther(peer).follower.awaitedIndex >= entries[len(entries)-1].GetIndex()
+	if peer.follower.awaitedIndex >= entries[0].GetIndex() || peer != b.batchedFollower && !isOtherAwaiting {
 		return false
 	}
 	return b.scheduleHedge()

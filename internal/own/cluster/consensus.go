@@ -25,7 +25,7 @@ type consensus struct {
 	record         *recordFile
 	onLeaderChange func(isNewTerm bool)
 	// deferEntries reports whether the entries that were just queued for a follower wait for a later flush.
-	deferEntries func(*sibling) bool
+	deferEntries func(*sibling, []*raftpb.Entry) bool
 
 	// raft is nil until recovery has adopted a term.
 	raft *raft.RawNode
@@ -201,7 +201,7 @@ func (c *consensus) send(message *raftpb.Message) {
 	}
 	wasFlushDue := peer.isFlushDue
 	peer.send(&clusterwire.Raft{Message: message})
-	if len(message.GetEntries()) > 0 && c.deferEntries(peer) {
+	if len(message.GetEntries()) > 0 && c.deferEntries(peer, message.GetEntries()) {
 		peer.isFlushDue = wasFlushDue
 		peer.hasBatchedEntries = true
 	}

@@ -233,6 +233,7 @@ func (n *Node) Flush() {
 		if peer.outgoing.Size() == 0 || !peer.isFlushDue {
 			continue
 		}
+		n.progress.attach(peer)
 		peer.isFlushDue = false
 		peer.hasBatchedEntries = false
 		queuedBytes, _ := peer.link.QueuedBytes()

@@ -10,8 +10,7 @@ import (
 // localHeartbeat marks the heartbeat of progressExchange.commit, whose response is not sent.
 var localHeartbeat = []byte("local")
 
-// progressExchange shortens the wait of a request at a follower, and that of
-// the leader for what a follower derives from an entry. Two of three
+// progressExchange shortens the wait of a request at a follower. Two of three
 // nodes are a quorum, so an entry of the leader's term that is durable at the
 // leader and at the follower is committed. The follower need not wait for its
 // acknowledgement to reach the leader and the commit index to come back.
@@ -32,6 +31,12 @@ func (n *Node) AnnounceEntry(nodeIndex int, index uint64) {
 	follower.awaitedIndex = max(follower.awaitedIndex, index)
 }
 
+// GetAwaitedIndex returns the last entry that a request at a follower of this node has waited for, or 0.
+func (n *Node) GetAwaitedIndex(nodeIndex int) uint64 {
+	return n.siblings.get(nodeIndex).follower.awaitedIndex
+}
+
+// send spends a packet only on a follower whose request waits for the progress.
 func (p *progressExchange) send() {
 	if !p.consensus.isLeader() {
 		return
@@ -43,17 +48,27 @@ func (p *progressExchange) send() {
 		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex &&
 			(commit > sent.DurableIndex || commit > p.consensus.getProgress(peer).Match)
 		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
-		if !isCommitDue && !isDurableDue && max(durable, commit) <= max(sent.DurableIndex, sent.CommitIndex) {
-			continue
-		}
-		peer.follower.sentProgress = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: commit}
-		p.announcedIndex = max(p.announcedIndex, durable)
-		if peer.isAdmitted && peer.hasBatchedEntries && !isCommitDue && !isDurableDue {
-			peer.outgoing.Add(&peer.follower.sentProgress) // It is deferred with the entries.
-		} else {
-			peer.send(&peer.follower.sentProgress)
+		if isCommitDue || isDurableDue {
+			peer.send(p.announce(peer))
 		}
 	}
+}
+
+// attach adds new progress to a packet that leaves for peer anyway.
+func (p *progressExchange) attach(peer *sibling) {
+	sent := peer.follower.sentProgress
+	isNew := p.Log.Durable().Index > sent.DurableIndex || p.consensus.commit > sent.CommitIndex
+	if isNew && p.consensus.isLeader() {
+		peer.send(p.announce(peer))
+	}
+}
+
+// announce returns the current progress, and records that peer gets it.
+func (p *progressExchange) announce(peer *sibling) *clusterwire.Progress {
+	durable, sent := p.Log.Durable().Index, &peer.follower.sentProgress
+	*sent = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: p.consensus.commit}
+	p.announcedIndex = max(p.announcedIndex, durable)
+	return sent
 }
 
 func (p *progressExchange) handle(peer *sibling, message *clusterwire.Progress) {

@@ -53,6 +53,7 @@ var prototypes = []Message{
 	&RelayedRelease{},
 	// The types from here on exist from protocol.V5.
 	&Finalization{},
+	&DerivedState{},
 }
 
 const version4TypeCount = 32
@@ -193,6 +194,12 @@ func (m *AppliedState) code(c *binenc.Codec) {
 	c.CodeBounded(&m.Sequence, block.MaxSequence, "sequence")
 	c.CodeArray(m.Hash[:])
 	c.CodeBool(&m.IsAnswerDue)
+}
+
+func (m *DerivedState) code(c *binenc.Codec) {
+	codeCounters(c, &m.Entry.Term, &m.Entry.Index)
+	c.CodeBounded(&m.Sequence, block.MaxSequence, "sequence")
+	c.CodeArray(m.Hash[:])
 }
 
 func (m *DelayReport) code(c *binenc.Codec) {

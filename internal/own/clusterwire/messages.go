@@ -31,7 +31,7 @@ func IsDeferrable(message Message) bool {
 		return message.IsDeferrable
 	case *PointerAnswer:
 		return message.IsDeferrable
-	case *DelayReport, *PairingOffer, *Promise:
+	case *DerivedState, *DelayReport, *PairingOffer, *Promise:
 		return true
 	default:
 		return false
@@ -137,6 +137,13 @@ type AppliedState struct {
 	Hash            block.Hash
 	// IsAnswerDue asks for the receiver's state, once it has applied Index.
 	IsAnswerDue bool
+}
+
+// DerivedState reports the last block that the sender will have once it has applied its log up to Entry.
+type DerivedState struct {
+	Entry    raftlog.Position
+	Sequence uint64
+	Hash     block.Hash
 }
 
 // RecoveryQuery asks what the sender, which has restarted, may have acknowledged.

@@ -108,8 +108,8 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 	if item.Kind == ItemEmpty && header.Credential != nil && c.isRetired(header.Credential.Key) {
 		return block.ID{}, fmt.Errorf("signing key %s is retired", header.Credential.Key)
 	}
-	header.Creator, header.Sequence, header.PreviousHash = c.head.Creator, c.head.Sequence+1, c.head.Hash
-	if err := header.Validate(); err != nil {
+	metadata, err := item.placeAfter(c.head)
+	if err != nil {
 		return block.ID{}, err
 	}
 	slot := blockSlot{
@@ -125,9 +125,7 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 	}
 	switch {
 	case item.Kind == ItemRecord:
-		if err := c.indexRecord(item, &slot); err != nil {
-			return block.ID{}, err
-		}
+		c.indexRecord(item, metadata, &slot)
 		c.losses.lastRecord = header.Sequence
 	case !header.Empty:
 		slot.state = ContentLost
@@ -160,11 +158,18 @@ func (c *Chain) isRetired(key block.PublicKey) bool {
 		slices.ContainsFunc(c.signingKeys, func(used SigningKey) bool { return used.Key == key })
 }
 
-func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
-	metadata, err := block.DecodeMetadata(item.Metadata.Content)
-	if err != nil {
-		return err
+// placeAfter completes and validates the item's header as that of the block after previous. It returns the metadata of
+// a record.
+func (s *storedItem) placeAfter(previous block.ID) (block.Metadata, error) {
+	header := &s.Header
+	header.Creator, header.Sequence, header.PreviousHash = previous.Creator, previous.Sequence+1, previous.Hash
+	if err := header.Validate(); err != nil || s.Kind != ItemRecord {
+		return block.Metadata{}, err
 	}
+	return block.DecodeMetadata(s.Metadata.Content)
+}
+
+func (c *Chain) indexRecord(item *storedItem, metadata block.Metadata, slot *blockSlot) {
 	slot.state = ContentAvailable
 	slot.recordedSeconds = getSeconds(metadata.RecordedAt)
 	slot.kindChecksum = getKindChecksum(metadata.Kind)
@@ -178,7 +183,6 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 		// Zeros are no exception: only a later entry can tell erasure from corruption.
 		c.missingContent.add(item.Header.Sequence)
 	}
-	return nil
 }
 
 // eraseRecord destroys a record's content and reports whether it was available.

@@ -71,6 +71,7 @@ type Chain struct {
 	// lostContent has the records whose content is intact on no node, as far as this process knows.
 	lostContent  sequenceSet
 	recentBodies recentBodies
+	lookahead    lookahead
 	// erasedPages has the pages of blocks with an erasure that no checkpoint has taken yet.
 	erasedPages map[uint64]bool
 	// erasedAhead maps the records of EraseAhead to their Erasure.TagSequence, until their erasure is applied.

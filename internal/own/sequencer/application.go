@@ -119,6 +119,8 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 		return a.proposer.handleProposal(nodeIndex, message)
 	case *clusterwire.AppliedState:
 		a.agreement.handleState(nodeIndex, *message)
+	case *clusterwire.DerivedState:
+		a.agreement.handleDerivedState(nodeIndex, *message)
 	case *clusterwire.ConfirmationQuery:
 		return a.confirmer.handleQuery(nodeIndex, message)
 	case *clusterwire.ConfirmationAnswer:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -34,11 +35,14 @@ type clusterNode interface {
 	AdmitEntry(size cluster.EntrySize) bool
 	Propose(data []byte) bool
 	AnnounceEntry(nodeIndex int, index uint64)
+	GetAwaitedIndex(nodeIndex int) uint64
 
 	SiblingIndexes() [network.NodeCount - 1]int
 	IsLinked(nodeIndex int) bool
+	GetLinkVersion(nodeIndex int) protocol.Version
 	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
 	Send(nodeIndex int, message clusterwire.Message)
+	SendDeferred(nodeIndex int, message clusterwire.Message)
 	Broadcast(message clusterwire.Message)
 }
 
