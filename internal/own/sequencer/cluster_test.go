@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -60,6 +61,10 @@ type cluster struct {
 	acknowledged map[block.ID][]byte
 	frameCount   int
 	onFrame      func(frame []byte)
+	// siblingDelay is the one-way delay of a link.
+	siblingDelay time.Duration
+	// releasedNode, unless it is nil, has only the protocol of the previous release.
+	releasedNode *node
 }
 
 // node is one machine. It is also the Graph of its sequencer.
@@ -94,12 +99,22 @@ func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *clus
 		signedHashes: map[uint64]block.Hash{}, acknowledged: map[block.ID][]byte{}, arePeersReachable: true,
 	}
 	c.random, c.member = c.clock.NewRandom(), c.consortium.Members[0]
-	c.links = simnet.New(c.clock, simnet.Options{Tap: func(_, _ network.Peer, frame []byte) {
-		c.frameCount++
-		if c.onFrame != nil {
-			c.onFrame(frame)
-		}
-	}})
+	c.siblingDelay = 250 * time.Microsecond
+	c.links = simnet.New(c.clock, simnet.Options{
+		Delay: func(_, _ network.Peer) time.Duration { return c.siblingDelay },
+		GetVersion: func(peer network.Peer) protocol.Version {
+			if c.nodes[peer.NodeIndex] == c.releasedNode {
+				return protocol.V4
+			}
+			return protocol.Current
+		},
+		Tap: func(_, _ network.Peer, frame []byte) {
+			c.frameCount++
+			if c.onFrame != nil {
+				c.onFrame(frame)
+			}
+		},
+	})
 	for index := range c.nodes {
 		c.nodes[index] = &node{
 			cluster: c, peer: network.Peer{Member: c.member.ID, NodeIndex: index}, disk: simdisk.New(c.random.Uint64()),

@@ -1,0 +1,75 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+const (
+	siteRoundTrip = 10 * time.Millisecond
+	siteSyncTime  = 2 * time.Millisecond
+)
+
+// startSites starts nodes that are siteRoundTrip apart, and whose fsyncs take siteSyncTime.
+func (c *cluster) startSites() {
+	c.siblingDelay = siteRoundTrip / 2
+	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
+	c.startAll()
+	c.waitUntilReady()
+	for _, each := range c.nodes {
+		each.setSyncDuration(siteSyncTime)
+		each.loop.MaxJobDelay = 0
+	}
+	c.clock.RunFor(time.Second)
+	c.appendSteadily(c.findLeader(), 50)
+}
+
+// measureAppends returns the longest of 100 appends, and the frames per append beyond those of an idle cluster.
+func (n *node) measureAppends() (longest time.Duration, framesPerAppend float64) {
+	const appendCount = 100
+	c := n.cluster
+	start, firstFrameCount := c.clock.Elapsed(), c.frameCount
+	for range appendCount {
+		appendStart := c.clock.Elapsed()
+		n.appendRecords(1)
+		longest = max(longest, c.clock.Elapsed()-appendStart)
+	}
+	lastFrameCount := c.frameCount
+	c.clock.RunFor(c.clock.Elapsed() - start)
+	return longest, float64(2*lastFrameCount-firstFrameCount-c.frameCount) / appendCount
+}
+
+func TestAppendAtAnyNodeTakesOneRoundTripAndOneFsync(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startSites()
+	for _, each := range c.nodes {
+		expectedFrames := 4.0 // the proposal, the entry, the leader's progress and the acknowledgement
+		if each == c.findLeader() {
+			expectedFrames = 2 // the entry and the acknowledgement
+		}
+		// The write of an entry that the leader has deferred can be under way.
+		const expected = siteRoundTrip + 2*siteSyncTime + siteSyncTime/2 // The last is the job that signs the receipt.
+		if longest, frames := each.measureAppends(); longest > expected || frames > expectedFrames+0.2 {
+			t.Errorf("an append at node %d takes up to %v and %.2f frames, expected %v and %v",
+				each.peer.NodeIndex, longest, frames, expected, expectedFrames)
+		}
+	}
+}
+
+func TestAppendBesideANodeOfThePreviousReleaseTakesTwoRoundTrips(t *testing.T) {
+	for releasedIndex := range 3 {
+		c := newCluster(t, 1)
+		c.releasedNode = c.nodes[releasedIndex]
+		c.startSites()
+		for _, each := range c.nodes {
+			const expected = 2*siteRoundTrip + 3*siteSyncTime
+			if longest, _ := each.measureAppends(); longest > expected {
+				t.Errorf("an append at node %d beside node %d takes up to %v, expected %v",
+					each.peer.NodeIndex, releasedIndex, longest, expected)
+			}
+		}
+		c.checkAcknowledged()
+	}
+}
