@@ -12,6 +12,11 @@ func CheckPath(fileSystem FS, path string, file File) error {
 	if err != nil {
 		return err
 	}
+	return CheckIdentity(fileSystem, path, opened)
+}
+
+// CheckIdentity is CheckPath with an earlier result of the file's Stat, which saves a system call.
+func CheckIdentity(fileSystem FS, path string, opened os.FileInfo) error {
 	named, err := fileSystem.Stat(path)
 	if err != nil {
 		return fmt.Errorf("an open file is no longer at its path: %w", err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/base/sparse"
@@ -111,7 +110,7 @@ func (l *Log) SelectStaleRegions(regions []Extent) (stale []Extent, _ error) {
 }
 
 func (l *Log) scanDevice(scan func(*zeroScanner) error) error {
-	file, err := l.fs.Open(filepath.Join(l.directory, logFileName))
+	file, err := l.fs.Open(l.path)
 	if err != nil {
 		// A lack of descriptors must not stop the node. This scan then reads through the page cache.
 		return scan(newZeroScanner(l.file))

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -54,7 +55,9 @@ type Log struct {
 	index     *slotfile.Table
 	stateFile *slotfile.File
 	fs        vfs.FS
-	directory string
+	// path is that of file, and fileInfo identifies it.
+	path     string
+	fileInfo fs.FileInfo
 
 	state            state
 	isStateChanged   bool

@@ -26,7 +26,7 @@ const (
 // slotfile.ErrCorrupt, and reads only the entries after it. The log ends before
 // the first of those that is torn or corrupt, and the rest is overwritten.
 func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64) (_ *Log, err error) {
-	log := &Log{identity: identity, fs: fs, directory: directory}
+	log := &Log{identity: identity, fs: fs}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, log.Close())
@@ -69,23 +69,17 @@ func (l *Log) openAtCheckpoint(openLog, openIndex slotfile.OpenFunc, directory s
 	if err != nil {
 		return err
 	}
-	l.file, err = openLog(filepath.Join(directory, logFileName))
+	l.path = filepath.Join(directory, logFileName)
+	l.file, err = openLog(l.path)
 	if err != nil {
 		return err
 	}
-	l.fileBytes, err = getFileBytes(l.file)
+	l.fileInfo, err = l.file.Stat()
 	if err != nil {
-		return err
+		return fmt.Errorf("stat the log: %w", err)
 	}
+	l.fileBytes = l.fileInfo.Size()
 	return l.seekCheckpoint(index)
-}
-
-func getFileBytes(file vfs.File) (int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return 0, fmt.Errorf("stat the log: %w", err)
-	}
-	return info.Size(), nil
 }
 
 func (l *Log) seekCheckpoint(index uint64) error {

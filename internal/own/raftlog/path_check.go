@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"errors"
-	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
@@ -10,8 +9,7 @@ import (
 // CheckPaths fails if the log or its state file was deleted or replaced while it is open. Writes to such a file
 // succeed, but the next Open would not find them. It is safe for concurrent use.
 func (l *Log) CheckPaths() error {
-	return errors.Join(
-		vfs.CheckPath(l.fs, filepath.Join(l.directory, logFileName), l.file),
-		l.stateFile.CheckPath(l.fs),
-	)
+	return errors.Join(l.checkLogPath(), l.stateFile.CheckPath(l.fs))
 }
+
+func (l *Log) checkLogPath() error { return vfs.CheckIdentity(l.fs, l.path, l.fileInfo) }

@@ -201,6 +201,9 @@ func (w *Write) Run() error {
 	if err := w.writeFiles(); err != nil {
 		return err
 	}
+	if w.state == nil {
+		return w.log.checkLogPath()
+	}
 	return w.log.CheckPaths()
 }
 
