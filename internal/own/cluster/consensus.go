@@ -204,7 +204,15 @@ func (c *consensus) send(message *raftpb.Message) {
 	if len(message.GetEntries()) > 0 && c.deferEntries(peer, message.GetEntries()) {
 		peer.isFlushDue = wasFlushDue
 		peer.hasBatchedEntries = true
+	} else if c.isIdleAppend(peer, message) {
+		peer.isFlushDue = wasFlushDue // Entries are rarely lost, so the probe for that waits for the next packet.
 	}
+}
+
+// isIdleAppend reports whether message is an append without entries, to a follower whose log is known to match.
+func (c *consensus) isIdleAppend(peer *sibling, message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
+		c.getProgress(peer).State == tracker.StateReplicate
 }
 
 // admitAppend reports whether an append message tells the follower something new.
@@ -214,7 +222,7 @@ func (c *consensus) admitAppend(peer *sibling, message *raftpb.Message) bool {
 	// answered. The next entry, heartbeat or progress message does it for free.
 	isProbeDue := follower.isProbeDue
 	follower.isProbeDue = false
-	if len(message.GetEntries()) == 0 && !isProbeDue && c.getProgress(peer).State == tracker.StateReplicate {
+	if !isProbeDue && c.isIdleAppend(peer, message) {
 		return false
 	}
 	// Raft repeats a probe, with its entries, for each heartbeat response, and
