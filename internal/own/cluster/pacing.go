@@ -7,12 +7,15 @@ const (
 	FullEntryBytes = 512 << 10
 	// maxUncommittedEntries lets proposals accumulate while the disks are busy,
 	// so that a batch costs one packet. See journal/own-chain-log.md.
-	maxUncommittedEntries = 4
+	maxUncommittedEntries = 8
 	// maxUncommittedFullEntries is the limit for entries of FullEntryBytes.
 	maxUncommittedFullEntries = 16
 	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
 	maxUnsyncedBytes = 32 << 20
 
+	// roundsPerDelay is the number of rounds per processing delay of the node. So a node with spare CPU time delays
+	// hardly any request, and a saturated one still spaces its rounds widely.
+	roundsPerDelay = 4
 	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
 	maxRoundSpacing = 40 * time.Millisecond
 )
@@ -35,7 +38,7 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 	}
 	isOverlapping := size.RequestCount > 1 || uncommittedCount > 0
 	delay, _ := n.options.Application.GetLoad()
-	return n.pacer.admitRound(min(delay, maxRoundSpacing), isOverlapping)
+	return n.pacer.admitRound(min(delay/roundsPerDelay, maxRoundSpacing), isOverlapping)
 }
 
 // Propose appends an entry to the leader's log, and reports false if Raft has dropped it.
@@ -47,9 +50,9 @@ func (n *Node) Propose(data []byte) bool {
 	return true
 }
 
-// pacer spaces the leader's entries by the node's processing delay. A round costs the same packets and fsyncs whatever
-// it carries, so the busier the node, the fewer and larger its rounds. A request that overlaps no other is never
-// delayed. See journal/append-rounds.md.
+// pacer spaces the leader's entries by a part of the node's processing delay. A round costs the same packets and fsyncs
+// whatever it carries, so the busier the node, the fewer and larger its rounds. A request that overlaps no other is
+// never delayed. See journal/append-path.md.
 type pacer struct {
 	executor          *Executor
 	nextRoundAt       time.Time
