@@ -67,6 +67,13 @@ func (b *batcher) tick(followers []*sibling) {
 	}
 }
 
+// handleLowSpace ends the batching at once. The follower may not complete a quorum, and until it has refused an entry
+// it stores the published blocks.
+func (b *batcher) handleLowSpace(peer *sibling) {
+	b.batchedFollower, peer.follower.reportExpiryTick = nil, 0
+	b.flushEntries()
+}
+
 func (b *batcher) recordProposal(index uint64) {
 	b.proposals = append(b.proposals, timedProposal{index, b.Executor.Now()})
 }
@@ -114,11 +121,14 @@ func (b *batcher) scheduleHedge() bool {
 
 func (b *batcher) hedge() error {
 	b.isHedgeScheduled = false
-	if b.scheduleHedge() {
-		return nil
+	if !b.scheduleHedge() {
+		b.flushEntries()
 	}
+	return nil
+}
+
+func (b *batcher) flushEntries() {
 	for _, peer := range b.siblings {
 		peer.isFlushDue = peer.isFlushDue || peer.hasBatchedEntries
 	}
-	return nil
 }
