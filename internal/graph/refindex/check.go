@@ -11,7 +11,7 @@ import (
 )
 
 // Check verifies the checksums of an index that is not open, and writes nothing. An index that is missing, or from
-// another release, passes.
+// another release, passes. So do damaged summaries, which a power loss can leave and the node rebuilds.
 func Check(fileSystem vfs.FS, path string) (err error) {
 	t := &table{directory: directory{fs: fileSystem, path: path}, mainSources: map[block.MemberID]block.ID{}}
 	data, err := durable.ReadFile(fileSystem, t.directory.getPath(checkpointName))
@@ -25,12 +25,12 @@ func Check(fileSystem vfs.FS, path string) (err error) {
 		return err
 	}
 	for _, file := range t.files {
-		reader := file.newReader()
-		for hasNext := true; hasNext; {
-			hasNext = reader.advance()
-		}
-		if reader.err != nil {
-			return fmt.Errorf("%s: %w", file.getName(), reader.err)
+		for reader := file.newReader(); ; {
+			if next, err := reader.readNext(); err != nil {
+				return fmt.Errorf("%s: %w", file.getName(), err)
+			} else if next == nil {
+				break
+			}
 		}
 	}
 	return nil

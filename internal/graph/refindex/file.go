@@ -1,13 +1,11 @@
 package refindex
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"math"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/salvora/blocklace/block"
@@ -17,10 +15,8 @@ import (
 
 const (
 	checksumSize = 4
-	// syncStepPages (1 MiB) bounds the unsynced part of a file, whose fsync delays those of the logs.
-	syncStepPages = 256
-	// cachedSearchDepth lets a lookup in a file of up to 32 MiB read one page, for under 1 MiB of memory.
-	cachedSearchDepth = 13
+	// readAheadPages is how much of a file a sequential reader holds.
+	readAheadPages = 16
 )
 
 var errIndexCorrupt = errors.New("index is corrupt")
@@ -34,7 +30,11 @@ type entry struct {
 	source block.ID
 }
 
-func (e *entry) hasSourceHash() bool { return e.source.Hash != block.Hash{} }
+// hasSourceHash compares words, because a comparison of arrays calls the runtime.
+func (e *entry) hasSourceHash() bool {
+	hash, order := e.source.Hash[:], binary.LittleEndian
+	return order.Uint64(hash)|order.Uint64(hash[8:])|order.Uint64(hash[16:])|order.Uint64(hash[24:]) != 0
+}
 
 func (e *entry) precedes(other *entry) bool {
 	order := e.key.compare(&other.key)
@@ -65,20 +65,13 @@ type sortedFile struct {
 	directory  directory
 	file       vfs.File
 	first, end uint64
-
-	// The remaining fields belong to queries, which the table's owner serializes.
-	pageCount int
-	// fences caches the first entry of the pages that most searches probe.
-	fences map[int]fence
-	page   [pageBytes]byte
+	// summary is nil until it is built again, if it was missing or corrupt. It belongs to the table's mutex.
+	summary *summary
 }
 
-type fence struct {
-	key     Key
-	ordinal uint64
-}
-
-func (f *sortedFile) getName() string { return fmt.Sprintf("%d-%d.entries", f.first, f.end) }
+func (f *sortedFile) getName() string        { return fmt.Sprintf("%d-%d.entries", f.first, f.end) }
+func (f *sortedFile) getSummaryName() string { return fmt.Sprintf("%d-%d.summary", f.first, f.end) }
+func (f *sortedFile) countEntries() uint64   { return f.end - f.first }
 
 // getChecksumSeed makes a page invalid in any other position, file or index.
 func (f *sortedFile) getChecksumSeed(pageIndex int) uint32 {
@@ -91,204 +84,125 @@ func (f *sortedFile) getChecksumSeed(pageIndex int) uint32 {
 
 func (d directory) openSortedFile(first, end uint64) (_ *sortedFile, err error) {
 	opened := &sortedFile{directory: d, first: first, end: end}
-	opened.file, err = d.fs.Open(d.getPath(opened.getName()))
-	return opened, err
-}
-
-// createSortedFile writes and syncs a file of entries, which are sorted.
-func (d directory) createSortedFile(first, end uint64, entries iter.Seq2[*entry, error]) (_ *sortedFile, err error) {
-	created := &sortedFile{directory: d, first: first, end: end}
-	created.file, err = d.fs.Create(d.getPath(created.getName()))
-	if err != nil {
+	if opened.file, err = d.fs.Open(d.getPath(opened.getName())); err != nil {
 		return nil, err
 	}
-	if err := created.writeEntries(entries); err != nil {
-		return nil, errors.Join(err, created.remove())
-	}
-	return created, nil
+	opened.summary = openSummary(opened)
+	return opened, nil
 }
 
-func (f *sortedFile) writeEntries(entries iter.Seq2[*entry, error]) error {
-	page, writer, pageCount := pageEncoder{firstOrdinal: f.first}, bufio.NewWriterSize(f.file, 64<<10), 0
-	writePage := func(isLast bool) error {
-		_, err := writer.Write(page.finish(isLast, f.getChecksumSeed(pageCount)))
-		pageCount++
-		if err == nil && (isLast || pageCount%syncStepPages == 0) {
-			err = errors.Join(writer.Flush(), f.file.Sync())
-		}
-		return err
+func (f *sortedFile) close() error { return errors.Join(f.file.Close(), f.closeSummary()) }
+
+func (f *sortedFile) closeSummary() (err error) {
+	if f.summary != nil {
+		err = f.summary.file.Close()
 	}
-	for next, err := range entries {
-		for err == nil && !page.add(next) {
-			err = writePage(false)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return writePage(true)
+	f.summary = nil
+	return err
 }
 
 func (f *sortedFile) remove() error {
-	return errors.Join(f.file.Close(), f.directory.fs.Remove(f.directory.getPath(f.getName())))
-}
-
-// entryReader reads consecutive entries of a sortedFile.
-type entryReader struct {
-	source     io.Reader
-	file       *sortedFile
-	pageIndex  int // of the next page
-	page       [pageBytes]byte
-	isLastPage bool
-	entries    []entry // of the page
-	nextIndex  int
-	current    *entry
-	err        error
-}
-
-func (f *sortedFile) newReader() *entryReader {
-	return &entryReader{source: bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), 64<<10), file: f}
-}
-
-// advance points current to the next entry. It returns false at the end, or after setting err.
-func (r *entryReader) advance() bool {
-	if r.nextIndex == len(r.entries) {
-		if r.isLastPage {
-			return false
+	err := f.close()
+	for _, name := range []string{f.getName(), f.getSummaryName()} {
+		if removalErr := f.directory.fs.Remove(f.directory.getPath(name)); !errors.Is(removalErr, fs.ErrNotExist) {
+			err = errors.Join(err, removalErr)
 		}
-		if _, err := io.ReadFull(r.source, r.page[:]); err != nil {
-			r.err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
-			return false
-		}
-		seed := r.file.getChecksumSeed(r.pageIndex)
-		r.nextIndex, r.pageIndex = 0, r.pageIndex+1
-		r.entries = r.entries[:0]
-		r.isLastPage, r.err = decodePage(r.page[:], r.file.first, seed, func(e *entry) bool {
-			r.entries = append(r.entries, *e)
-			return true
-		})
-		if r.err != nil {
-			return false
-		}
-	}
-	r.current = &r.entries[r.nextIndex]
-	r.nextIndex++
-	return true
-}
-
-// visit visits the entries from low on whose key is at most high, until visit returns false.
-func (f *sortedFile) visit(low *entry, high *Key, visit func(*entry) bool) error {
-	pageIndex, _, err := f.findPage(low)
-	for isDone := false; err == nil && !isDone; pageIndex++ {
-		var isLast bool
-		isLast, err = f.visitPage(pageIndex, func(e *entry) bool {
-			isDone = e.key.compare(high) > 0 || !e.precedes(low) && !visit(e)
-			return !isDone
-		})
-		isDone = isDone || isLast
 	}
 	return err
 }
 
+// entryReader reads the consecutive entries of a sortedFile.
+type entryReader struct {
+	pageDecoder
+	file          *sortedFile
+	nextPageIndex int
+	// unread is the part of buffer that holds the pages from nextPageIndex on.
+	buffer, unread []byte
+}
+
+func (f *sortedFile) newReader() *entryReader {
+	return f.newReaderAt(0, make([]byte, readAheadPages*pageBytes))
+}
+
+// newReaderAt reads as many pages at once as buffer holds.
+func (f *sortedFile) newReaderAt(pageIndex int, buffer []byte) *entryReader {
+	return &entryReader{pageDecoder: pageDecoder{firstOrdinal: f.first}, file: f, nextPageIndex: pageIndex, buffer: buffer}
+}
+
+// readNext implements entrySource.
+func (r *entryReader) readNext() (*entry, error) {
+	if r.remainingCount == 0 {
+		if r.isLastPage {
+			return nil, nil //nolint:nilnil // The file has ended.
+		}
+		if err := r.startNextPage(); err != nil {
+			return nil, err
+		}
+	}
+	return &r.current, r.decodeNext()
+}
+
+func (r *entryReader) startNextPage() error {
+	if len(r.unread) < pageBytes {
+		count, err := r.file.file.ReadAt(r.buffer, int64(r.nextPageIndex)*pageBytes)
+		if count < pageBytes {
+			return fmt.Errorf("%w: %w", errIndexCorrupt, errors.Join(io.ErrUnexpectedEOF, err))
+		}
+		r.unread = r.buffer[:count]
+	}
+	page, seed := r.unread[:pageBytes], r.file.getChecksumSeed(r.nextPageIndex)
+	r.unread, r.nextPageIndex = r.unread[pageBytes:], r.nextPageIndex+1
+	return r.start(page, seed)
+}
+
+// visit visits the entries from low on whose key is at most high, until visit returns false.
+func (f *sortedFile) visit(cache *pageCache, low *entry, high *Key, visit func(*entry) bool) error {
+	leaf, _, err := f.summary.findLeaf(cache, low)
+	if err != nil {
+		return err
+	}
+	for reader := f.newReaderAt(leaf.getChild(leaf.findChild(low)), cache.entryPage[:]); ; {
+		next, err := reader.readNext()
+		if next == nil || err != nil || next.key.compare(high) > 0 || !next.precedes(low) && !visit(next) {
+			return err
+		}
+	}
+}
+
 // visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted. A false result of visit
-// skips the later entries of that key. It decodes no page twice.
-func (f *sortedFile) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bool) error {
-	for nextPage := 0; len(keys) > 0; {
-		pageIndex, limit, err := f.findPage(&entry{key: keys[0], ordinal: firstOrdinal})
-		if err != nil {
+// skips the later entries of that key. It reads only the pages whose filter admits a key, and none twice.
+func (f *sortedFile) visitKeys(cache *pageCache, keys []Key, firstOrdinal uint64, visit func(*entry) bool) (err error) {
+	var (
+		leaf   *summaryNode
+		limit  Key
+		reader *entryReader
+		// next is the entry at which reader has stopped.
+		next *entry
+	)
+	for i := range keys {
+		low := entry{key: keys[i], ordinal: firstOrdinal}
+		if i > 0 && keys[i] == keys[i-1] {
+			continue
+		}
+		if leaf == nil || low.key.compare(&limit) >= 0 {
+			if leaf, limit, err = f.summary.findLeaf(cache, &low); err != nil {
+				return err
+			}
+		}
+		// The entries of limit can all be in the next leaf.
+		if low.key != limit && !leaf.mayContain(f.summary.hashKey(&low.key)) {
+			continue
+		}
+		if pageIndex := leaf.getChild(leaf.findChild(&low)); reader == nil || pageIndex >= reader.nextPageIndex {
+			reader = f.newReaderAt(pageIndex, cache.entryPage[:])
+			next, err = reader.readNext()
+		}
+		for next != nil && err == nil && (next.precedes(&low) || next.key == low.key && visit(next)) {
+			next, err = reader.readNext()
+		}
+		if next == nil || err != nil {
 			return err
 		}
-		if pageIndex < nextPage {
-			pageIndex, limit = nextPage, maxKey
-		}
-		isLast, err := f.visitPage(pageIndex, func(e *entry) bool {
-			for len(keys) > 0 && keys[0].compare(&e.key) < 0 {
-				keys = keys[1:]
-			}
-			if len(keys) > 0 && keys[0] == e.key && e.ordinal >= firstOrdinal && !visit(e) {
-				for len(keys) > 0 && keys[0] == e.key {
-					keys = keys[1:]
-				}
-			}
-			return len(keys) > 0 && keys[0].compare(&limit) <= 0
-		})
-		if isLast || err != nil {
-			return err
-		}
-		nextPage = pageIndex + 1
 	}
 	return nil
-}
-
-// findPage returns the last page that starts before low, or else the first page. No key of that page exceeds limit.
-func (f *sortedFile) findPage(low *entry) (pageIndex int, limit Key, _ error) {
-	limit = maxKey
-	if f.fences == nil {
-		info, err := f.file.Stat()
-		if err != nil {
-			return 0, limit, err
-		}
-		f.pageCount, f.fences = int(info.Size()/pageBytes), map[int]fence{}
-	}
-	first, end := 0, f.pageCount
-	for depth := 0; end-first > 1; depth++ {
-		middle := (first + end) / 2
-		start, isCached := f.fences[middle]
-		if !isCached {
-			_, err := f.visitPage(middle, func(e *entry) bool {
-				start = fence{e.key, e.ordinal}
-				return false
-			})
-			if err != nil {
-				return 0, limit, err
-			}
-			if depth < cachedSearchDepth {
-				f.fences[middle] = start
-			}
-		}
-		if (&entry{key: start.key, ordinal: start.ordinal}).precedes(low) {
-			first = middle
-		} else {
-			end, limit = middle, start.key
-		}
-	}
-	return first, limit, nil
-}
-
-func (f *sortedFile) visitPage(pageIndex int, visit func(*entry) bool) (isLast bool, err error) {
-	if count, err := f.file.ReadAt(f.page[:], int64(pageIndex)*pageBytes); count < pageBytes {
-		return false, fmt.Errorf("%w: %w", errIndexCorrupt, err)
-	}
-	return decodePage(f.page[:], f.first, f.getChecksumSeed(pageIndex), visit)
-}
-
-// mergeEntries yields the entries of a few files in order. An entry is valid until the next.
-func mergeEntries(files []*sortedFile) iter.Seq2[*entry, error] {
-	return func(yield func(*entry, error) bool) {
-		var readers []*entryReader
-		for _, file := range files {
-			reader := file.newReader()
-			reader.advance() // no file is empty
-			readers = append(readers, reader)
-		}
-		for len(readers) > 0 {
-			least := 0
-			for i, reader := range readers {
-				if reader.err != nil {
-					yield(nil, reader.err)
-					return
-				}
-				if reader.current.precedes(readers[least].current) {
-					least = i
-				}
-			}
-			reader := readers[least]
-			if !yield(reader.current, nil) {
-				return
-			}
-			if !reader.advance() && reader.err == nil {
-				readers = append(readers[:least], readers[least+1:]...)
-			}
-		}
-	}
 }

@@ -10,6 +10,25 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
+type sliceSource []entry
+
+func (s *sliceSource) readNext() (next *entry, _ error) {
+	if len(*s) > 0 {
+		next, *s = &(*s)[0], (*s)[1:]
+	}
+	return next, nil
+}
+
+func createSortedFile(t testing.TB, parent directory, first, end uint64, entries sliceSource) *sortedFile {
+	t.Helper()
+	writer := testnetwork.Must(parent.createFileWriter(first, end, &entries))
+	t.Cleanup(func() { _ = writer.created.close() })
+	if isComplete, err := writer.writeEntries(len(entries) + 1); !isComplete {
+		t.Fatal(err)
+	}
+	return writer.created
+}
+
 func TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce(t *testing.T) {
 	const keyRange, entryCount, maxMatchCount = 8000, 20_000, 700
 	random, disk := rand.New(rand.NewPCG(1, 2)), simdisk.New(0)
@@ -22,11 +41,8 @@ func TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce(t *testing.T) {
 		entries[i] = entry{key: key, ordinal: uint64(i), source: block.ID{Sequence: 1}}
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return a.key.compare(&b.key) })
-	file := testnetwork.Must(directory{fs: disk.FS(), path: "."}.createSortedFile(0, entryCount,
-		func(yield func(*entry, error) bool) {
-			for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
-			}
-		}))
+	file, cache := createSortedFile(t, directory{fs: disk.FS(), path: "."}, 0, entryCount, entries), new(pageCache)
+	pageCount := testnetwork.Must(file.file.Stat()).Size() / pageBytes
 	for round := range 100 {
 		var keys []Key
 		isSelected, firstOrdinal := map[Key]bool{}, uint64(round%2*random.IntN(entryCount))
@@ -45,7 +61,7 @@ func TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce(t *testing.T) {
 		}
 		clear(counts)
 		before := disk.GetReadBytes()
-		err := file.visitKeys(keys, firstOrdinal, func(e *entry) bool {
+		err := file.visitKeys(cache, keys, firstOrdinal, func(e *entry) bool {
 			counts[e.key]++
 			found = append(found, *e)
 			return counts[e.key] < maxMatchCount
@@ -53,9 +69,9 @@ func TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce(t *testing.T) {
 		if err != nil || !slices.Equal(found, expected) {
 			t.Fatalf("%d keys match %d entries, expected %d: %v", len(keys), len(found), len(expected), err)
 		}
-		// The search reads a page once more, for its first key.
-		if count := (disk.GetReadBytes() - before) / pageBytes; count > 2*int64(file.pageCount) {
-			t.Errorf("%d keys take %d reads of %d pages", len(keys), count, file.pageCount)
+		// The first rounds read the summary too.
+		if count := (disk.GetReadBytes() - before) / pageBytes; count > pageCount+int64(file.summary.rootIndex) {
+			t.Errorf("%d keys take %d reads of %d pages", len(keys), count, pageCount)
 		}
 	}
 }

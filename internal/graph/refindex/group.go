@@ -67,9 +67,9 @@ func (x *Index) indexSpan(span blockorder.Span, creator block.MemberID, state *r
 		switch next := &state.keys[0]; {
 		case next.Sequence < span.First:
 		case state.fork != nil:
-			x.table.add(next.Key, state.fork.GetID(next.Sequence))
+			x.table.active.add(next.Key, state.fork.GetID(next.Sequence))
 		default:
-			x.table.add(next.Key, block.ID{Creator: creator, Sequence: next.Sequence})
+			x.table.active.add(next.Key, block.ID{Creator: creator, Sequence: next.Sequence})
 			state.advance.hasKey = true
 		}
 	}

@@ -30,17 +30,15 @@ const (
 	busyInterval = 400 * time.Millisecond
 	// saveInterval bounds how much of the log is indexed again after a crash.
 	saveInterval = time.Minute
-	// indexStepBytes is how much of the log is indexed per hold of the mutex. This and the following
-	// sizes keep each burst of work near a millisecond: on one core, live ranges wait for it.
+	// indexStepBytes is how much of the log is indexed per hold of the mutex. It keeps each burst of work near a
+	// millisecond: on one core, live ranges wait for it.
 	indexStepBytes = 256 << 10
-	// idleFactor keeps background work to a fifth of one core.
+	// idleFactor keeps indexing, and writing, to a fifth of one core each.
 	idleFactor = 4
-	// mergeStepEntries is how many entries a merge copies between two pauses.
-	mergeStepEntries = 2 << 10
-	// defaultMaxPendingEntries bounds the entries in memory, which are sorted and written at once.
-	defaultMaxPendingEntries = 16 << 10
-	// backlogFactor times as many are kept within a backlog, which saves fsyncs and a level or two of merges.
-	backlogFactor = 4
+	// retryInterval follows a failure of background work.
+	retryInterval = 10 * time.Second
+	// defaultMaxMemtableEntries is about a second of the peak.
+	defaultMaxMemtableEntries = 64 << 10
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
 	// maxEntryFileBytes exceeds what an entry takes in a file.
@@ -75,14 +73,16 @@ type Options struct {
 type Index struct {
 	options Options
 	// initialEnd is where the log ended when the index was opened.
-	initialEnd        blockstore.GroupPosition
-	maxPendingEntries uint64
-	stop              context.CancelFunc
-	worker            sync.WaitGroup
+	initialEnd         blockstore.GroupPosition
+	maxMemtableEntries int
+	stop               context.CancelFunc
+	worker             sync.WaitGroup
+	writer             writer
 
 	mutex sync.Mutex
-	// table is nil after it failed to open or was found corrupt.
-	table *table
+	// table is nil after it failed to open. Unless discardCause is nil, the writer has yet to replace it by an empty one.
+	table        *table
+	discardCause error
 	// heads ends the indexed blocks, except for those in mainAdvances. Both are always at the end of a group.
 	heads            blockorder.HeadSet
 	mainAdvances     map[block.MemberID]*mainAdvance
@@ -102,14 +102,16 @@ type Index struct {
 func Open(options Options) *Index {
 	ctx, stop := context.WithCancel(context.Background())
 	options.Logger = options.Logger.With("index", filepath.Base(options.Directory))
-	x := &Index{options: options, maxPendingEntries: defaultMaxPendingEntries, stop: stop}
+	x := &Index{options: options, maxMemtableEntries: defaultMaxMemtableEntries, stop: stop}
 	_, x.initialEnd = options.View.GetFrontierAndEnd()
 	// Once the store has fetched lost blocks again, the next start could not tell that the index is stale.
 	if err := x.load(); err != nil {
 		x.options.Logger.Warn("opening an index failed and will be retried", "error", err)
 	}
 	x.hold = options.View.NewArchiveHold()
+	x.writer.wakeup = make(chan struct{}, 1)
 	x.worker.Go(func() { x.follow(ctx) })
+	x.worker.Go(func() { x.runWriter(ctx) })
 	return x
 }
 
@@ -127,13 +129,34 @@ func (x *Index) Close() error {
 	x.stop()
 	x.worker.Wait()
 	defer x.hold.Release()
-	if x.table == nil {
-		return nil
+	err := x.writer.abort()
+	if x.discardCause != nil {
+		return errors.Join(err, x.discard())
 	}
-	return errors.Join(x.save(), x.table.close())
+	if x.table == nil {
+		return err
+	}
+	return errors.Join(err, x.save(), x.writer.abort(), x.table.close())
 }
 
+// save flushes all entries. It needs the writer and the table for itself.
 func (x *Index) save() error {
+	for isActiveFrozen := false; x.table.frozen != nil || !isActiveFrozen; {
+		var err error
+		if x.table.frozen == nil {
+			isActiveFrozen, err = true, x.freeze()
+		} else {
+			err = x.flushFrozen(x.table.frozen)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// freeze hands the active memtable to the writer.
+func (x *Index) freeze() error {
 	if err := x.updateHeads(); err != nil {
 		return err
 	}
@@ -145,43 +168,70 @@ func (x *Index) save() error {
 		}
 		x.reducedHeadCount = len(x.heads)
 	}
-	return x.table.save(x.heads.ToFrontier())
+	x.table.freeze(x.heads.ToFrontier())
+	x.writer.wake()
+	return nil
 }
 
 // query indexes the rest of the log and then calls read with the mutex held.
 func (x *Index) query(ctx context.Context, read func() error) error {
 	for deadline := time.Now().Add(maxQueryIndexing); time.Now().Before(deadline) && ctx.Err() == nil; {
-		x.mutex.Lock()
-		isComplete, err := x.step()
-		if isComplete {
-			err = x.discardIfCorrupt(read())
-		}
-		x.mutex.Unlock()
-		if isComplete || err != nil {
+		if isComplete, err := x.advance(read); isComplete || err != nil {
 			return err
 		}
 	}
 	return errors.Join(ErrBehind, ctx.Err())
 }
 
-func (x *Index) follow(ctx context.Context) {
-	for pause := idleInterval; ctxtime.Sleep(ctx, pause); {
-		x.mutex.Lock()
-		start, previousByteCount := time.Now(), x.indexedByteCount
-		isComplete, err := x.step()
-		pause = x.computePause(time.Since(start))
-		if isComplete && x.indexedByteCount == previousByteCount {
-			pause = idleInterval
-		} else if isComplete {
-			pause = busyInterval
-		}
+// advance does one step towards the end of the log, and calls read if it has arrived there. That is a step of the writer
+// if the table cannot go on without it.
+func (x *Index) advance(read func() error) (isComplete bool, err error) {
+	x.mutex.Lock()
+	if x.needsWriter() {
 		x.mutex.Unlock()
-		if err == nil {
-			err = x.mergeFiles(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
+		_, err := x.write(mergeStepsPerFlushStep)
+		return false, err
+	}
+	defer x.mutex.Unlock()
+	if isComplete, err = x.step(); !isComplete {
+		return false, err
+	}
+	if err = read(); errors.Is(err, errIndexCorrupt) {
+		x.discardCause = err
+	} else if !errors.Is(err, errSummaryCorrupt) {
+		return true, err
+	}
+	x.writer.wake()
+	return true, errors.Join(ErrBehind, err)
+}
+
+func (x *Index) needsWriter() bool {
+	// A cursor beside forks relies on the index having the log's order.
+	if count := x.options.View.CountForkReorderings(); count != x.forkReorderingCount {
+		x.discardCause, x.forkReorderingCount = errors.New("a repair has reordered the log"), count
+	}
+	return x.table == nil || x.discardCause != nil || x.table.findUnsummarized() != nil ||
+		x.table.frozen != nil && len(x.table.active.entries) >= x.maxMemtableEntries
+}
+
+func (x *Index) follow(ctx context.Context) {
+	for pause, previousByteCount := idleInterval, 0; ctxtime.Sleep(ctx, pause); {
+		start, hasGrown := time.Now(), false
+		isComplete, err := x.advance(func() error {
+			hasGrown, previousByteCount = x.indexedByteCount != previousByteCount, x.indexedByteCount
+			return nil
+		})
+		switch {
+		case err != nil:
 			x.options.Logger.Warn("indexing failed and will be retried", "error", err)
-			pause = 10 * idleInterval
+			pause = retryInterval
+		case !isComplete:
+			pause = x.computePause(time.Since(start))
+		case hasGrown:
+			pause = busyInterval
+		default:
+			pause = idleInterval
+			x.writer.wake() // A merge may have waited for space.
 		}
 	}
 }
@@ -197,19 +247,7 @@ func (x *Index) computePause(duration time.Duration) time.Duration {
 
 // step indexes the next part of the log and reports whether it reached the end.
 func (x *Index) step() (isComplete bool, err error) {
-	// A cursor beside forks relies on the index having the log's order.
-	if count := x.options.View.CountForkReorderings(); count != x.forkReorderingCount {
-		if err := x.discard(errors.New("a repair has reordered the log")); err != nil {
-			return false, err
-		}
-		x.forkReorderingCount = count
-	}
-	if x.table == nil {
-		if err := x.load(); err != nil {
-			return false, fmt.Errorf("open index: %w", err)
-		}
-	}
-	if err := x.saveIfDue(); err != nil {
+	if err := x.freezeIfDue(); err != nil {
 		return false, fmt.Errorf("save index: %w", err)
 	}
 	if x.scanner == nil {
@@ -228,36 +266,27 @@ func (x *Index) step() (isComplete bool, err error) {
 	return isComplete, err
 }
 
-// saveIfDue keeps a backlog without space in memory, as far as that goes.
-func (x *Index) saveIfDue() error {
-	pendingCount, maxPendingEntries := x.table.nextOrdinal-x.table.getSavedCount(), x.maxPendingEntries
-	if !x.isAtEnd {
-		maxPendingEntries *= backlogFactor
-	}
-	isFull := pendingCount >= maxPendingEntries
+// freezeIfDue keeps a backlog without space in memory, as far as that goes.
+func (x *Index) freezeIfDue() error {
+	activeCount := len(x.table.active.entries)
+	isFull := activeCount >= x.maxMemtableEntries
 	hasPassedSegment := x.scanner != nil && x.hold.IsBefore(x.scanner.GetPosition())
-	if !isFull && time.Since(x.lastSave) <= saveInterval && !hasPassedSegment {
+	if x.table.frozen != nil || !isFull && time.Since(x.lastSave) <= saveInterval && !hasPassedSegment {
 		return nil
 	}
-	if !x.isAtEnd && !x.options.Space.TrySpend(diskspace.Indexes, int64(pendingCount)*maxEntryFileBytes) {
+	if !x.isAtEnd && !x.options.Space.TrySpend(diskspace.Indexes, int64(activeCount)*maxEntryFileBytes) {
 		if isFull {
 			return fmt.Errorf("%w: %w", ErrBehind, diskspace.ErrExhausted)
 		}
 		return nil
 	}
-	if err := x.save(); err != nil {
+	if err := x.freeze(); err != nil {
 		return err
 	}
 	if x.lastSave = time.Now(); hasPassedSegment {
-		x.hold.Advance(x.scanner.GetPosition())
+		x.table.frozen.hasPassedSegment, x.table.frozen.logEnd = true, x.scanner.GetPosition()
 	}
 	return nil
-}
-
-// hasSpaceForMerge lets no merge release the reserve.
-func (x *Index) hasSpaceForMerge(entryCount uint64) bool {
-	space, byteCount := x.options.Space, int64(entryCount)*maxEntryFileBytes
-	return space.HasSurplus(2*byteCount) || space.IsLow() && space.TrySpend(diskspace.Indexes, byteCount)
 }
 
 func (x *Index) indexGroups() (isComplete bool, err error) {
@@ -279,8 +308,13 @@ func (x *Index) indexGroups() (isComplete bool, err error) {
 	return false, nil
 }
 
-// load opens the table, or starts anew if it is unreadable or does not describe this log.
+// load opens the table, or starts anew if it is unreadable or does not describe this log. It needs both mutexes.
 func (x *Index) load() error {
+	if x.discardCause != nil {
+		if err := errors.Join(x.writer.abort(), x.discard()); err != nil {
+			return err
+		}
+	}
 	loaded, err := openTable(x.options.FS, x.options.Directory)
 	if err == nil {
 		err = x.checkTable(loaded)
@@ -338,61 +372,14 @@ func (x *Index) removeFiles(cause error) error {
 	return x.options.FS.RemoveAll(x.options.Directory)
 }
 
-// discardIfCorrupt starts a rebuild if err reports corruption, and then returns ErrBehind.
-func (x *Index) discardIfCorrupt(err error) error {
-	if !errors.Is(err, errIndexCorrupt) {
-		return err
-	}
-	return errors.Join(ErrBehind, x.discard(err))
-}
-
-func (x *Index) discard(cause error) (err error) {
+// discard deletes the table for discardCause.
+func (x *Index) discard() (err error) {
 	if x.table != nil {
 		err = x.table.close()
 	}
 	x.table = nil
-	return errors.Join(err, x.removeFiles(cause))
-}
-
-// mergeFiles runs one merge if one is due. It holds the mutex only at the start and the end.
-func (x *Index) mergeFiles(ctx context.Context) error {
-	x.mutex.Lock()
-	table := x.table
-	var sources []*sortedFile
-	if table != nil {
-		sources = table.selectMerge(x.hasSpaceForMerge)
+	if err = errors.Join(err, x.removeFiles(x.discardCause)); err == nil {
+		x.discardCause = nil
 	}
-	x.mutex.Unlock()
-	if len(sources) == 0 {
-		return nil
-	}
-	merged, err := table.directory.createSortedFile(
-		sources[0].first,
-		sources[len(sources)-1].end,
-		func(yield func(*entry, error) bool) {
-			count, start := 0, time.Now()
-			for next, err := range mergeEntries(sources) {
-				count++
-				if count%mergeStepEntries == 0 && err == nil {
-					ctxtime.Sleep(ctx, x.computePause(time.Since(start)))
-					err = ctx.Err()
-					start = time.Now()
-				}
-				if !yield(next, err) {
-					return
-				}
-			}
-		},
-	)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	switch {
-	case x.table != table && err == nil: // a query has discarded the table
-		return merged.file.Close()
-	case x.table != table:
-		return nil
-	case err != nil:
-		return x.discardIfCorrupt(err)
-	}
-	return table.replaceFiles(sources, merged)
+	return err
 }

@@ -51,7 +51,15 @@ func (n *testNode) openIndex(directory string) {
 	})
 	n.index.stop()
 	n.index.worker.Wait()
-	n.index.maxPendingEntries = 3
+	n.index.maxMemtableEntries = 3
+}
+
+// completeWrites does the work of the stopped writer.
+func (x *Index) completeWrites() (err error) {
+	for hasWritten := true; hasWritten && err == nil; {
+		hasWritten, err = x.write(0)
+	}
+	return err
 }
 
 func (n *testNode) appendGroups(t *testing.T, groups [][]*block.HashedRange) {
@@ -68,7 +76,7 @@ func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
 	node := openNode(t, graph.Network.ID)
 	for groups := range slices.Chunk(graph.DrawLog(random, 10), 2) {
 		node.appendGroups(t, groups)
-		err := errors.Join(node.index.query(t.Context(), func() error { return nil }), node.index.mergeFiles(t.Context()))
+		err := errors.Join(node.index.query(t.Context(), func() error { return nil }), node.index.completeWrites())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -123,7 +131,7 @@ func TestIndexMergesFilesAndSurvivesReopening(t *testing.T) {
 		t.Errorf("index has %d files, expected 2 to 12", len(files))
 	}
 	checkAllTargets(t, graph, node)
-	entryCount := node.index.table.nextOrdinal
+	entryCount := node.index.table.active.getEnd()
 	node.reopenIndex(t, func(string) {})
 	if err := node.index.load(); err != nil || node.index.table.getSavedCount() != entryCount {
 		t.Fatalf("load = %v, expected %d saved entries", err, entryCount)
@@ -146,16 +154,17 @@ func TestBacklogAndMergesWaitForSpace(t *testing.T) {
 	setAvailable(1 << 19)
 	for part := range slices.Chunk(groups[:len(groups)/2], 2) {
 		node.appendGroups(t, part)
-		if err := errors.Join(indexLog(), index.mergeFiles(t.Context())); err != nil {
+		if err := errors.Join(indexLog(), index.completeWrites()); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if index.table.selectMerge(func(uint64) bool { return true }) == nil || len(index.table.files) < 2*mergeFactor {
+	if selectMerge(index.table.files, nil, func(uint64) bool { return true }) == nil ||
+		len(index.table.files) < 2*mergeFactor {
 		t.Errorf("the index has %d files, expected no merge without space", len(index.table.files))
 	}
 
 	node.appendGroups(t, groups[len(groups)/2:])
-	if err := indexLog(); err != nil {
+	if err := errors.Join(indexLog(), index.completeWrites()); err != nil {
 		t.Fatal(err)
 	}
 	index.isAtEnd = false // as after each step within a backlog
@@ -166,7 +175,7 @@ func TestBacklogAndMergesWaitForSpace(t *testing.T) {
 
 	setAvailable(1 << 20)
 	fileCount := len(index.table.files)
-	if err := errors.Join(indexLog(), index.mergeFiles(t.Context())); err != nil || len(index.table.files) >= fileCount {
+	if err := errors.Join(indexLog(), index.completeWrites()); err != nil || len(index.table.files) >= fileCount {
 		t.Errorf("with space, %d files became %d, with the error %v", fileCount, len(index.table.files), err)
 	}
 	checkAllTargets(t, graph, node)
@@ -186,11 +195,11 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 		pattern string
 		apply   func(path string) error
 	}{
-		"flipped entry":      {"0-*", flipBit},
-		"truncated file":     {"0-*", func(path string) error { return os.Truncate(path, pageBytes/2) }},
-		"empty file":         {"0-*", func(path string) error { return os.Truncate(path, 0) }},
-		"swapped file":       {"0-*", replaceByLastFile},
-		"missing file":       {"0-*", os.Remove},
+		"flipped entry":      {"0-*.entries", flipBit},
+		"truncated file":     {"0-*.entries", func(path string) error { return os.Truncate(path, pageBytes/2) }},
+		"empty file":         {"0-*.entries", func(path string) error { return os.Truncate(path, 0) }},
+		"swapped file":       {"0-*.entries", replaceByLastFile},
+		"missing file":       {"0-*.entries", os.Remove},
 		"flipped checkpoint": {checkpointName, flipBit},
 		"missing checkpoint": {checkpointName, os.Remove},
 	} {
@@ -204,6 +213,33 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 			})
 			checkAllTargets(t, graph, node)
 		})
+	}
+}
+
+func TestDamagedSummaryIsRebuiltWithoutTheEntries(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"missing, as after a downgrade": os.Remove,
+		"empty":                         func(path string) error { return os.Truncate(path, 0) },
+		"zeroed":                        func(path string) error { return os.WriteFile(path, make([]byte, pageBytes), 0o600) },
+	} {
+		for _, isOpen := range []bool{false, true} {
+			graph, node := buildIndexedNode(t)
+			damageAll := func(directory string) {
+				for _, path := range testnetwork.Must(filepath.Glob(filepath.Join(directory, "*.summary"))) {
+					testnetwork.Must(0, damage(path))
+				}
+			}
+			generation := node.index.table.directory.generation
+			if isOpen {
+				damageAll(node.index.options.Directory)
+			} else {
+				node.reopenIndex(t, damageAll)
+			}
+			checkAllTargets(t, graph, node)
+			if node.index.table.directory.generation != generation {
+				t.Errorf("a summary that is %s has made the index start again", name)
+			}
+		}
 	}
 }
 
@@ -250,7 +286,8 @@ func TestIndexOpensWithoutTheArchiveOfItsSources(t *testing.T) {
 	}
 	heldCount := archiveAll()
 	expectNewReferenceFound(active)
-	expectNewReferenceFound(active) // Its step saves what the last has indexed.
+	expectNewReferenceFound(active) // Its step freezes what the last has indexed.
+	testnetwork.Must(0, node.index.completeWrites())
 	if count := archiveAll(); heldCount > 0 || count == 0 {
 		t.Fatalf("%d segments moved before the index had saved them and %d after, expected none and some", heldCount, count)
 	}
@@ -307,27 +344,19 @@ func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
 		}
 	}
 	entries[100].source.Hash[0] = 1
-	file := testnetwork.Must(
-		directory{
-			fs:   vfs.Default,
-			path: t.TempDir(),
-		}.createSortedFile(
-			7,
-			entryCount*ordinalStep,
-			func(yield func(*entry, error) bool) {
-				for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
-				}
-			},
-		),
-	)
-	defer file.file.Close()
+	file := createSortedFile(t, directory{fs: vfs.Default, path: t.TempDir()}, 7, entryCount*ordinalStep, entries)
 	size := testnetwork.Must(file.file.Stat()).Size()
 	t.Logf("%.1f bytes per entry", float64(size)/entryCount)
 	if size > 20*entryCount {
 		t.Errorf("%d entries take %d bytes, expected at most 20 each", entryCount, size)
 	}
 	findEntries := func(key Key) (found []entry, err error) {
-		err = file.visit(&entry{key: key}, &key, func(e *entry) bool { found = append(found, *e); return true })
+		err = file.visit(
+			new(pageCache),
+			&entry{key: key},
+			&key,
+			func(e *entry) bool { found = append(found, *e); return true },
+		)
 		return found, err
 	}
 	for i := range 1000 {
@@ -401,7 +430,7 @@ func BenchmarkIndexPeakLog(b *testing.B) {
 	}
 	for node := (&testNode{store: store}); b.Loop(); {
 		node.openIndex(b.TempDir())
-		node.index.maxPendingEntries = defaultMaxPendingEntries
+		node.index.maxMemtableEntries = defaultMaxMemtableEntries
 		if err := errors.Join(node.index.query(b.Context(), func() error { return nil }), node.index.Close()); err != nil {
 			b.Fatal(err)
 		}

@@ -45,3 +45,15 @@ func (k *Key) getSharedLength(other *Key) int {
 	}
 	return len(k)
 }
+
+// hash depends on a random seed, so that no member can choose keys that collide. Summaries store its results.
+func (k *Key) hash(seed uint64) uint64 {
+	return mixWords(mixWords(k.getWord(0)^seed, 0x9e3779b97f4a7c15)^k.getWord(wordBytes), 0xd6e8feb86659fd93)
+}
+
+// mixWords spreads each bit of value over the result.
+func mixWords(value, multiplier uint64) uint64 {
+	high, low := bits.Mul64(value, multiplier)
+	high, low = bits.Mul64(high^low, multiplier)
+	return high ^ low
+}

@@ -3,10 +3,8 @@ package refindex
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // A sorted file is a sequence of pages, each of which decodes by itself:
@@ -56,7 +54,7 @@ func (p *pageEncoder) add(added *entry) bool {
 	data = append(data, added.key[sharedLength:keyLength]...)
 	data = append(binary.AppendUvarint(data, added.ordinal-p.firstOrdinal), added.source.Creator[:]...)
 	data = binary.AppendUvarint(data, added.source.Sequence)
-	if added.hasSourceHash() {
+	if flags&flagSourceHash != 0 {
 		data = append(data, added.source.Hash[:]...)
 	}
 	if len(data) > pageBytes-checksumSize {
@@ -78,35 +76,57 @@ func (p *pageEncoder) finish(isLast bool, seed uint32) []byte {
 	return p.data
 }
 
-// decodePage visits a page's entries until visit returns false. An entry is valid until the next. Errors wrap
-// errIndexCorrupt.
-func decodePage(page []byte, firstOrdinal uint64, seed uint32, visit func(*entry) bool) (isLast bool, err error) {
-	count := binary.BigEndian.Uint16(page)
+// pageDecoder reads the entries of one page at a time. Its errors wrap errIndexCorrupt.
+type pageDecoder struct {
+	firstOrdinal   uint64
+	rest           []byte
+	remainingCount int
+	keyLength      int
+	isLastPage     bool
+	current        entry
+}
+
+// start verifies page, which must not change until its last entry is decoded.
+func (p *pageDecoder) start(page []byte, seed uint32) error {
+	count := int(binary.BigEndian.Uint16(page))
 	if !hasValidChecksum(page, seed) || count == 0 {
-		return false, fmt.Errorf("%w: a page has a wrong checksum or no entry", errIndexCorrupt)
+		return fmt.Errorf("%w: a page has a wrong checksum or no entry", errIndexCorrupt)
 	}
-	reader := binenc.NewReader(page[pageHeaderBytes:])
-	decoded := new(entry)
-	keyLength := 0
-	for range count {
-		head := int(reader.ReadUint8("shared length and flags"))
-		if head&flagKeyLength != 0 {
-			keyLength = int(reader.ReadUvarint("key length", 0, uint64(len(decoded.key))))
-		}
-		reader.ReadInto("key", decoded.key[min(head>>flagBits, keyLength):keyLength])
-		decoded.ordinal = firstOrdinal + reader.ReadUvarint("ordinal", 0, math.MaxUint64)
-		reader.ReadInto("source creator", decoded.source.Creator[:])
-		decoded.source.Sequence = reader.ReadUvarint("source sequence", 1, block.MaxSequence)
-		decoded.source.Hash = block.Hash{}
-		if head&flagSourceHash != 0 {
-			reader.ReadInto("source hash", decoded.source.Hash[:])
-		}
-		if err := reader.Err(); err != nil {
-			return false, fmt.Errorf("%w: %w", errIndexCorrupt, err)
-		}
-		if !visit(decoded) {
-			break
-		}
+	*p = pageDecoder{
+		firstOrdinal: p.firstOrdinal, rest: page[pageHeaderBytes:], remainingCount: count, isLastPage: page[2] != 0,
 	}
-	return page[2] != 0, nil
+	return nil
+}
+
+var errMalformedEntry = fmt.Errorf("%w: a page has a malformed entry", errIndexCorrupt)
+
+// decodeNext sets current. remainingCount must be positive. Merges spend most of their time here, so it uses no
+// binenc.Reader.
+func (p *pageDecoder) decodeNext() error {
+	data, decoded := p.rest, &p.current
+	if len(data) < 2 {
+		return errMalformedEntry
+	}
+	head := int(data[0])
+	if data = data[1:]; head&flagKeyLength != 0 {
+		p.keyLength, data = int(data[0]), data[1:]
+	}
+	if p.keyLength > len(decoded.key) {
+		return errMalformedEntry
+	}
+	data = data[copy(decoded.key[min(head>>flagBits, p.keyLength):p.keyLength], data):]
+	ordinal, size := binary.Uvarint(data)
+	if size <= 0 || len(data) < size+len(block.MemberID{}) {
+		return errMalformedEntry
+	}
+	decoded.ordinal, decoded.source.Creator = p.firstOrdinal+ordinal, block.MemberID(data[size:])
+	data = data[size+len(block.MemberID{}):]
+	if decoded.source.Sequence, size = binary.Uvarint(data); size <= 0 {
+		return errMalformedEntry
+	}
+	if data, decoded.source.Hash = data[size:], (block.Hash{}); head&flagSourceHash != 0 {
+		data = data[copy(decoded.source.Hash[:], data):]
+	}
+	p.rest, p.remainingCount = data, p.remainingCount-1
+	return nil
 }

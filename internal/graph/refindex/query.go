@@ -29,11 +29,11 @@ type Page struct {
 // memory follow limit, not the number of blocks with that key.
 func (x *Index) Find(ctx context.Context, key Key, firstOrdinal uint64, limit int) (page Page, err error) {
 	err = x.query(ctx, func() error {
-		page.Generation = x.table.openingID
-		page.NextOrdinal = x.table.nextOrdinal
-		return x.table.visit(&entry{key: key, ordinal: firstOrdinal}, &key, func(e *entry) bool {
+		page = Page{Generation: x.table.openingID, NextOrdinal: x.table.active.getEnd()}
+		return x.table.visitKeys([]Key{key}, firstOrdinal, func(e *entry) bool {
 			count := len(page.Matches)
 			switch {
+			case page.HasMore:
 			case count > 0 && page.Matches[count-1].Source == e.source: // a block with one key twice
 				page.Matches[count-1].Ordinal = e.ordinal
 			case count == limit:

@@ -35,7 +35,7 @@ func (x *Index) FindReferencesTo(
 	target, source block.MemberID,
 	limit int,
 ) (sources []block.ID, isTruncated bool, err error) {
-	low := entry{key: GetReferenceKey(block.ID{Creator: target})}
+	low := GetReferenceKey(block.ID{Creator: target})
 	high := GetReferenceKey(block.ID{Creator: target, Sequence: block.MaxSequence})
 	err = x.query(ctx, func() error {
 		return x.table.visit(&low, &high, func(e *entry) bool {

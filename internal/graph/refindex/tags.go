@@ -62,7 +62,7 @@ func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page 
 	maxKeyMatchCount := max(maxPageMatchCount/max(len(keys), 1), minKeyMatchCount)
 	var matches []entry
 	err = x.query(ctx, func() error {
-		page, matches = TagPage{End: Position{x.table.openingID, x.table.nextOrdinal}}, nil
+		page, matches = TagPage{End: Position{x.table.openingID, x.table.active.getEnd()}}, nil
 		if since.generation != page.End.generation {
 			since.ordinal = 0
 		}
@@ -93,38 +93,4 @@ func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page 
 func (x *Index) IndexLog(ctx context.Context) (Position, error) {
 	page, err := x.FindTags(ctx, nil, Position{})
 	return page.End, err
-}
-
-// visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted. It visits each key's
-// in order. A false result of visit skips the later ones of that key and file, or all later pending ones.
-func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bool) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	for _, file := range t.files {
-		if file.end > firstOrdinal {
-			if err := file.visitKeys(keys, firstOrdinal, visit); err != nil {
-				return err
-			}
-		}
-	}
-	// One byte of a tag rules out most pending entries without a search.
-	const filterIndex = len(block.MemberID{}) + 1
-	var hasByte [256]bool
-	for i := range keys {
-		hasByte[keys[i][filterIndex]] = true
-	}
-	savedCount := t.getSavedCount()
-	for ordinal := max(firstOrdinal, savedCount); ordinal < t.nextOrdinal; ordinal++ {
-		if e := &t.pending[ordinal-savedCount]; hasByte[e.key[filterIndex]] {
-			if _, isFound := slices.BinarySearchFunc(keys, e.key, func(a, b Key) int { return a.compare(&b) }); isFound {
-				var found entry
-				t.expand(&found, e)
-				if !visit(&found) {
-					break
-				}
-			}
-		}
-	}
-	return nil
 }
