@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -105,9 +104,8 @@ func (a *Adversary) SendRanges(recipients []block.MemberID, ranges []block.Range
 
 func sendRanges(links []*link, ranges []block.Range) {
 	for _, signed := range ranges {
-		frame := wire.Append(nil, protocol.Current, &wire.Range{Range: signed})
 		for _, wrapper := range links {
-			wrapper.Link.Send(frame)
+			wire.Send(wrapper.Link, &wire.Range{Range: signed})
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (l *link) Receive() []byte {
 		if frame == nil {
 			break
 		}
-		frame = filterMessages(frame, l.inspectReceived)
+		frame = filterMessages(frame, l.Version(), l.inspectReceived)
 		if len(frame) > 0 {
 			return frame
 		}
@@ -115,7 +115,7 @@ func (l *link) filterFrame(frame []byte, send func([]byte)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.behaviors != 0 || len(l.delayed) > 0 {
-		frame = filterMessages(frame, func(message wire.Message) bool { return l.inspectSent(message, send) })
+		frame = filterMessages(frame, l.Version(), func(message wire.Message) bool { return l.inspectSent(message, send) })
 	}
 	if len(frame) == 0 {
 		return
@@ -153,7 +153,7 @@ func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 	if behaviors&Trickle == 0 && len(l.delayed) == 0 {
 		return true
 	}
-	frame := wire.Append(nil, protocol.Current, message)
+	frame := wire.Append(nil, l.Version(), message)
 	l.delayed = append(l.delayed, func() { send(frame) })
 	if len(l.delayed) == 1 {
 		l.adversary.options.Loop.PostAfter(trickleInterval, l.sendDelayed)
@@ -176,10 +176,10 @@ func (l *link) sendDelayed() {
 
 // filterMessages returns the messages of frame that isKept accepts, followed
 // by any bytes that do not decode.
-func filterMessages(frame []byte, isKept func(wire.Message) bool) []byte {
+func filterMessages(frame []byte, version protocol.Version, isKept func(wire.Message) bool) []byte {
 	kept := make([]byte, 0, len(frame))
 	for len(frame) > 0 {
-		message, rest, err := wire.Decode(frame, protocol.Current)
+		message, rest, err := wire.Decode(frame, version)
 		if err != nil {
 			return append(kept, frame...)
 		}

@@ -25,12 +25,24 @@ type Result struct {
 // injects faults under load, ends them, and requires convergence under load.
 // log may be nil.
 func RunSeed(reporter Reporter, seed uint64, log io.Writer) Result {
+	return runSeed(reporter, seed, log, false)
+}
+
+// RunMixedSeed is RunSeed for nodes that are upgraded, downgraded and finalized among the faults.
+func RunMixedSeed(reporter Reporter, seed uint64, log io.Writer) Result {
+	return runSeed(reporter, seed, log, true)
+}
+
+func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result {
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := drawConfig(random)
-	config.Seed, config.Log = seed, log
+	config.Seed, config.Log, config.StartsAtPreviousVersion = seed, log, isMixed
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)
+	if isMixed {
+		injector.mixVersions()
+	}
 	if random.IntN(4) > 0 && config.Applicant == 0 {
 		s.WaitUntilReady()
 	}

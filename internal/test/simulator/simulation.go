@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/checker"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -55,6 +56,8 @@ type Config struct {
 	SegmentBytes    int64
 	CheckpointBytes int64
 	RedundantEntry  bool
+	// StartsAtPreviousVersion limits each node's links to protocol.Previous, until Node.SetVersion.
+	StartsAtPreviousVersion bool
 	// ReplyLossRate is the share of replies that clients do not receive.
 	ReplyLossRate float64
 
@@ -78,6 +81,7 @@ type Simulation struct {
 	mesh, cluster *simnet.Network
 	documents     *simnet.Network
 	nodes         map[network.Peer]*Node
+	versions      map[network.Peer]protocol.Version
 	traceDigest   uint32
 	admission     []byte
 	partitions    []*partition
@@ -95,6 +99,7 @@ func New(reporter Reporter, config Config) *Simulation {
 		config:   config,
 		reporter: reporter,
 		nodes:    map[network.Peer]*Node{},
+		versions: map[network.Peer]protocol.Version{},
 	}
 	s.random = s.Clock.NewRandom()
 	s.keys = testnetwork.New(
@@ -114,11 +119,12 @@ func New(reporter Reporter, config Config) *Simulation {
 
 	options := config.Link
 	options.Delay, options.Tap, options.OnClose = s.getDelay, s.inspectFrame, s.recordClose
-	options.GetClockLead = s.getClockLead
+	options.GetClockLead, options.GetVersion = s.getClockLead, s.getVersion
 	s.mesh, s.cluster = simnet.New(s.Clock, options), simnet.New(s.Clock, options)
 	s.mesh.Partition(s.isBlocked)
 	s.cluster.Partition(s.isBlocked)
 	options.OnClose = nil // a document link closes whenever its exchange ends
+	options.GetVersion = func(network.Peer) protocol.Version { return protocol.V4 }
 	s.documents = simnet.New(s.Clock, options)
 	s.documents.Partition(s.isBlocked)
 
