@@ -107,6 +107,7 @@ func newRunCommand() *cobra.Command {
 		"",
 		"directory for the trace and the devnet (default: a temporary one, removed if the check passes)",
 	)
+	flags.StringVar(&local.PreviousBinary, "previous-lace", "", "path of the previous release, for the fault upgrade")
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of honest organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
 	flags.IntVar(
@@ -199,6 +200,9 @@ func verifyTrace(output io.Writer, path string) error {
 		report.MaxHostStalls[trace.StallCPU].Seconds(),
 		report.MaxHostStalls[trace.StallFsync].Seconds(),
 	)
+	if report.MaxAppendWait > 0 {
+		fmt.Fprintf(output, "longest wait of an append during the upgrade %.3f s\n", report.MaxAppendWait.Seconds())
+	}
 	if report.MaxQuotaShare >= 0.01 {
 		fmt.Fprintf(output, "largest chain of the dishonest member: %.0f%% of its quota\n", 100*report.MaxQuotaShare)
 	}

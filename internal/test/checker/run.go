@@ -33,7 +33,8 @@ type Local struct {
 	OrganizationCount int    // Without the dishonest member, which its faults add.
 	FirstPort         int    // 0 selects free ports.
 	Faults            []string
-	BacklogSize       int // As in faults.Schedule.
+	PreviousBinary    string // The previous release, which only the fault faults.Upgrade takes.
+	BacklogSize       int    // As in faults.Schedule.
 }
 
 // External describes a network that someone else starts and damages.
@@ -51,6 +52,9 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return errors.Join(err, fmt.Errorf(`%s needs a program from "lacecheck build", which %s is not`,
 			faults.WrongClock, options.Binary))
 	}
+	if slices.Contains(local.Faults, faults.Upgrade) != (local.PreviousBinary != "") {
+		return fmt.Errorf("the fault %s and the program of the previous release need each other", faults.Upgrade)
+	}
 	writer, err := trace.Create(options.TracePath)
 	if err != nil {
 		return err
@@ -61,8 +65,8 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 	if hasDishonest {
 		organizationCount++
 	}
-	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, organizationCount, local.FirstPort,
-		slices.ContainsFunc(local.Faults, faults.NeedsSmallQuota), writer)
+	devnet, err := faults.StartDevnet(ctx, options.Binary, local.PreviousBinary, local.Directory, organizationCount,
+		local.FirstPort, slices.ContainsFunc(local.Faults, faults.NeedsSmallQuota), writer)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
@@ -102,9 +101,8 @@ func waitForLog(t *testing.T, text string, organizations ...*organization) {
 
 func TestOrganizationsUpgradeFromEachReleaseAtDifferentTimes(t *testing.T) {
 	t.Parallel()
-	commits, err := os.ReadFile(filepath.Join(fixturesPath, "released-commits"))
-	requireNoError(t, err)
-	for index, commit := range strings.Fields(string(commits)) {
+	releases := listReleases(t)
+	for index, commit := range releases {
 		mismatchMessage := "the same protocol version"
 		if index == 0 {
 			mismatchMessage = "application protocol" // The first release logs only the TLS error.
@@ -112,7 +110,9 @@ func TestOrganizationsUpgradeFromEachReleaseAtDifferentTimes(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			release := buildRelease(t, commit)
-			t.Run("under load", func(t *testing.T) { checkUpgrade(t, release, mismatchMessage) })
+			if index < len(releases)-1 { // TestRollingUpgradeKeepsEveryPromise has the last one.
+				t.Run("under load", func(t *testing.T) { checkUpgrade(t, release, mismatchMessage) })
+			}
 			t.Run("stored state", func(t *testing.T) { checkReleasedState(t, release, index == 0) })
 		})
 	}
@@ -134,7 +134,7 @@ func checkUpgrade(t *testing.T, release, mismatchMessage string) {
 	// The first organization waits for half of its peers, and its clients retry. The others continue.
 	organizations[0].upgrade()
 	organizations[0].waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "no later own block")
-	waitForLog(t, "the same protocol version", organizations[0])
+	waitForLog(t, "links only with the one before and the one after it", organizations[0])
 	waitForLog(t, mismatchMessage, organizations[1:]...)
 	waitForProgress(loads[1:]...)
 

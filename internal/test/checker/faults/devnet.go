@@ -2,6 +2,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,8 @@ type Devnet struct {
 		Profile string     `json:"profile"`
 		Nodes   []*process `json:"nodes"`
 	} `json:"organizations"`
-	binary string
+	// binary is the program under test, and previousBinary the one with which the nodes begin.
+	binary, previousBinary string
 	// secondProcesses holds each organization's clone or replaced machine, while it has one.
 	secondProcesses []*process
 	mesh            *mesh
@@ -42,6 +44,7 @@ type process struct {
 
 	// contentsAtDamage holds its files just before a fault last damaged one, and is nil if none has.
 	contentsAtDamage map[string][]byte
+	binary           string // It is empty until Upgrade replaces Devnet.previousBinary.
 	meshAddress      string
 	clockOffset      time.Duration
 	child            *subprocess.Process
@@ -49,10 +52,11 @@ type process struct {
 	isStopping       atomic.Bool
 }
 
-// StartDevnet creates a network in the new directory and starts its nodes.
+// StartDevnet creates a network in the new directory and starts its nodes. previousBinary, unless it is empty,
+// does both in place of binary.
 func StartDevnet(
 	ctx context.Context,
-	binary, directory string,
+	binary, previousBinary, directory string,
 	organizationCount, firstPort int,
 	hasSmallQuota bool,
 	writer *trace.Writer,
@@ -60,11 +64,12 @@ func StartDevnet(
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
-	manifest, err := createDevnet(ctx, binary, directory, organizationCount, firstPort)
+	previousBinary = cmp.Or(previousBinary, binary)
+	manifest, err := createDevnet(ctx, previousBinary, directory, organizationCount, firstPort)
 	if err != nil {
 		return nil, err
 	}
-	devnet := &Devnet{binary: binary, trace: writer}
+	devnet := &Devnet{binary: binary, previousBinary: previousBinary, trace: writer}
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
 	}
@@ -163,7 +168,7 @@ func (d *Devnet) startNode(node trace.Node) error {
 	}
 	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
 	child, err := subprocess.Start(subprocess.Options{
-		Arguments:   []string{d.binary, "node", "--config", p.Config},
+		Arguments:   []string{cmp.Or(p.binary, d.previousBinary), "node", "--config", p.Config},
 		Environment: []string{"GOMAXPROCS=2", clockVariable + "=" + p.getClockPath()},
 		LogPath:     p.Log,
 	})

@@ -93,6 +93,7 @@ func (s *scenario) copyMachine() (url string) {
 	original, node := s.devnet.getProcess(s.nodes[0]), s.getSecondProcess()
 	directory := filepath.Dir(original.Config) + "-second"
 	second := &process{Config: filepath.Join(directory, filepath.Base(original.Config)), Log: directory + ".log"}
+	second.binary = original.binary
 	s.devnet.secondProcesses[node.Organization] = second
 	s.runStep(func() error {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -150,14 +150,14 @@ var scenarios = map[string]func(s *scenario){
 
 // ListNames returns the names of all faults.
 func ListNames() []string {
-	return append(slices.Sorted(maps.Keys(scenarios)), Equivocate, ImportForks, Flood, Revoke)
+	return append(slices.Sorted(maps.Keys(scenarios)), Equivocate, ImportForks, Flood, Revoke, Upgrade)
 }
 
-// ListDefaultNames omits WrongClock, and the faults whose large headers make the audit and the trace ten times as
-// expensive.
+// ListDefaultNames omits those that need another program, and those whose large headers make the audit and the trace
+// ten times as expensive.
 func ListDefaultNames() []string {
 	return slices.DeleteFunc(ListNames(), func(name string) bool {
-		return name == "corrupt-sealed" || name == WrongClock || NeedsSmallQuota(name)
+		return name == "corrupt-sealed" || name == WrongClock || name == Upgrade || NeedsSmallQuota(name)
 	})
 }
 
@@ -175,7 +175,7 @@ type Schedule struct {
 // which the trace then shows.
 func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Workload) error {
 	for _, name := range s.Names {
-		if scenarios[name] == nil && !IsOfDishonest(name) {
+		if scenarios[name] == nil && !IsOfDishonest(name) && name != Upgrade {
 			return fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListNames(), ", "))
 		}
 	}
@@ -190,7 +190,8 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 		ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, recoveryTimeout: s.RecoveryTimeout,
 		damageCycle: &damageCycle{counts: map[fileDamage]int{}},
 	}
-	cycle := slices.DeleteFunc(slices.Clone(s.Names), IsOfDishonest)
+	comesFirst := func(name string) bool { return IsOfDishonest(name) || name == Upgrade }
+	cycle := slices.DeleteFunc(slices.Clone(s.Names), comesFirst)
 	var queue []string
 	appliedCount := 0
 	selectName := func() string {
@@ -204,7 +205,12 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 		return name
 	}
 	deadline := time.Now().Add(s.Duration)
-	if len(cycle) < len(s.Names) && load.Sleep(ctx, time.Second) {
+	if slices.Contains(s.Names, Upgrade) && load.Sleep(ctx, time.Second) {
+		if err := runUpgrade(template, random); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(s.Names, IsOfDishonest) && load.Sleep(ctx, time.Second) {
 		first := template
 		first.name, first.random = "the dishonest member's faults", rand.New(rand.NewPCG(random.Uint64(), 0))
 		if first.runDishonest(s.Names); first.err != nil || !first.waitUntilReady(workload.Client.ListNodes()) {
@@ -238,7 +244,7 @@ func runRound(template scenario, names []string, random *rand.Rand) (hasRecovere
 		if name != "" {
 			entry := template
 			entry.name, entry.random = name, rand.New(rand.NewPCG(random.Uint64(), 0))
-			group.Go(func() error { return entry.run(organization) })
+			group.Go(func() error { return entry.run(organization, scenarios[name]) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -264,23 +270,27 @@ func splitRound(names []string) [][]string {
 	return rounds
 }
 
-func (s *scenario) run(organization int) error {
+func (s *scenario) run(organization int, apply func(*scenario)) error {
 	for _, index := range s.random.Perm(trace.NodesPerOrganization) {
 		s.nodes = append(s.nodes, trace.Node{Organization: organization, Index: index})
 	}
 	if s.random.IntN(2) == 0 {
-		for index, node := range s.nodes {
-			if status, _ := s.workload.Client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
-				s.nodes[0], s.nodes[index] = node, s.nodes[0]
-			}
-		}
+		s.moveLeaderToFront()
 	}
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodFault, Node: s.nodes[0], Message: s.name})
-	scenarios[s.name](s)
+	apply(s)
 	if s.err != nil {
 		return fmt.Errorf("apply %s to %s: %w", s.name, s.nodes[0], s.err)
 	}
 	return nil
+}
+
+func (s *scenario) moveLeaderToFront() {
+	for index, node := range s.nodes {
+		if status, _ := s.workload.Client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
+			s.nodes[0], s.nodes[index] = node, s.nodes[0]
+		}
+	}
 }
 
 func (s *scenario) recordStep(node trace.Node, description string) {

@@ -110,6 +110,7 @@ func (a *actor) appendRecords(ctx context.Context) {
 // with index. Unlike appendRecords, it never waits for another node's failure or for a referenced block.
 func (a *actor) appendAtNode(ctx context.Context, index, payloadSize int) (spec.ID, bool) {
 	event, record := a.newEvent("Append"), a.newPlainRecord(32)
+	event.Session = trace.SessionPinned
 	event.Node.Index, record.Payload = index, append(record.Payload, make([]byte, payloadSize-len(record.Payload))...)
 	var receipt trace.Receipt
 	if a.Client.callUntilAnswered(ctx, event, record, &receipt) != "" {

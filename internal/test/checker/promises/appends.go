@@ -73,10 +73,12 @@ type record struct {
 type appendState struct {
 	attempts map[string][]attempt // By idempotency key, in the order of their ends.
 	records  map[spec.ID]*record
+	// pinnedKeys are the idempotency keys of trace.SessionPinned.
+	pinnedKeys map[string]bool
 }
 
 func newAppendState() appendState {
-	return appendState{attempts: map[string][]attempt{}, records: map[spec.ID]*record{}}
+	return appendState{attempts: map[string][]attempt{}, records: map[spec.ID]*record{}, pinnedKeys: map[string]bool{}}
 }
 
 func (c *checker) addAttempt(key string, entry attempt) {
@@ -93,6 +95,9 @@ func (c *checker) addAttempt(key string, entry attempt) {
 }
 
 func (c *checker) addAppend(at call, event trace.Event, sent trace.Record, receipt trace.Receipt) error {
+	if event.Session == trace.SessionPinned {
+		c.pinnedKeys[sent.IdempotencyKey] = true
+	}
 	c.addAttempt(sent.IdempotencyKey, attempt{at, newRequest(sent), &receipt, event.Code, event.Message})
 	return nil
 }

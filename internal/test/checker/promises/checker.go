@@ -115,6 +115,8 @@ type Report struct {
 	MaxVisibilityDelay time.Duration
 	// MaxAppendGap is the longest time for which an organization with a fault and a quorum acknowledged no new record.
 	MaxAppendGap time.Duration
+	// MaxAppendWait is the longest time from an append's first attempt to its receipt during planned work.
+	MaxAppendWait time.Duration
 	// MaxQuotaShare is the largest share of its quota that the bodies of a chain of the dishonest member took.
 	MaxQuotaShare float64
 	MaxHostStalls map[string]time.Duration // By kind of stall.
@@ -316,6 +318,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addLinkChange)
 	case trace.MethodQuorum:
 		c.addQuorum(event)
+	case trace.MethodPlanned:
+		c.deferred = append(c.deferred, func() { c.checkPlannedWork(event) })
 	case trace.MethodOverload:
 		return dispatch(event, c.addOverload)
 	case trace.MethodHostStall:

@@ -61,6 +61,7 @@ const (
 	MethodCut       = "cut"        // The Links in Request are about to be cut.
 	MethodHeal      = "heal"       // An earlier cut of the Links in Request has ended.
 	MethodQuorum    = "quorum"     // From Start to End, the fault in Message left the organization of Node a quorum.
+	MethodPlanned   = "planned"    // From Start to End, the organization of Node had only the planned work in Message.
 	MethodOverload  = "overload"   // Clients exceeded the limits of Node from Start to End. Response is an Overload.
 	MethodBackup    = "backup"     // A backup of Node ran from Start to End. Response is a DiskScan of it.
 	MethodRestore   = "restore"    // The stopped organization of Node now has its last backup. Request is a Restore.
@@ -79,6 +80,9 @@ const MessageSlow = "slow"
 
 // SessionOpenProposal marks an Erase of an own proposal that no client tries to close.
 const SessionOpenProposal = "open-proposal"
+
+// SessionPinned marks an Append that its client repeats only at the same node.
+const SessionPinned = "pinned"
 
 // The kinds of host stalls.
 const (
