@@ -104,13 +104,23 @@ func (s *backend) awaitCurrentMarks(ctx context.Context) error {
 // awaitSecondHolder returns "unavailable" unless a sibling holds ids, which the node holds, and the documents by which
 // their creators are barred.
 func (s *backend) awaitSecondHolder(ctx context.Context, ids ...block.ID) error {
-	err := s.runHolderBarrier(ctx, func(ctx context.Context) error {
-		return s.Replica.AwaitSecondHolder(ctx, ids)
-	})
-	if err == nil && slices.ContainsFunc(ids, func(id block.ID) bool { return s.Replica.IsBarred(id.Creator) }) {
+	if unconfirmed := s.Replica.SelectUnconfirmed(ids); len(unconfirmed) > 0 {
+		err := s.runHolderBarrier(ctx, func(ctx context.Context) error {
+			return s.Replica.AwaitSecondHolder(ctx, unconfirmed)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.awaitBarHolder(ctx, ids)
+}
+
+// awaitBarHolder is awaitDocumentHolder if the creator of one of ids is barred.
+func (s *backend) awaitBarHolder(ctx context.Context, ids []block.ID) error {
+	if slices.ContainsFunc(ids, func(id block.ID) bool { return s.Replica.IsBarred(id.Creator) }) {
 		return s.awaitDocumentHolder(ctx)
 	}
-	return err
+	return nil
 }
 
 // awaitDocumentHolder is awaitSecondHolder for the roster updates and proofs.

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -69,8 +70,12 @@ type fakeReplica struct {
 	// unconfirmed, unless it is nil, is the first block of its creator that no sibling holds.
 	unconfirmed             atomic.Pointer[block.ID]
 	areDocumentsUnconfirmed atomic.Bool
-	// sharedHeads, unless it is nil, is the result of ListSharedHeads, and makes AwaitSecondHolder wait.
-	sharedHeads atomic.Pointer[block.Frontier]
+	// isConfirmationExpected makes AwaitSecondHolder wait, and CheckSharing pass.
+	isConfirmationExpected atomic.Bool
+	view                   blockstore.View
+	// sharedFrontiers has the frontier of each call of GetSharedChanges.
+	sharedFrontiers []block.Frontier
+	sharedMutex     sync.Mutex
 	// grantedHolderWait sums the timeouts of the calls of AwaitSecondHolder for unconfirmed blocks.
 	grantedHolderWait atomic.Int64
 	// lastUpdate is the argument of the latest call of SubmitUpdate, or nil.
@@ -123,23 +128,47 @@ func (r *fakeReplica) AwaitSecondHolder(ctx context.Context, ids []block.ID) err
 		r.grantedHolderWait.Add(int64(time.Until(deadline)))
 	}
 	for len(r.SelectUnconfirmed(ids)) > 0 {
-		if r.sharedHeads.Load() == nil || !ctxtime.Sleep(ctx, time.Millisecond) {
-			return replica.ErrNoSecondHolder
+		if !r.isConfirmationExpected.Load() || !ctxtime.Sleep(ctx, time.Millisecond) {
+			return quorum.ErrNoSecondHolder
 		}
 	}
 	return nil
 }
 
-func (r *fakeReplica) ListSharedHeads(context.Context) block.Frontier {
-	if heads := r.sharedHeads.Load(); heads != nil {
-		return slices.Clone(*heads)
+// GetSharedChanges cuts each chain before its first unconfirmed block, and announces a change every millisecond.
+func (r *fakeReplica) GetSharedChanges(previous quorum.SharedChanges) quorum.SharedChanges {
+	changed := make(chan struct{})
+	time.AfterFunc(time.Millisecond, func() { close(changed) })
+	r.sharedMutex.Lock()
+	defer r.sharedMutex.Unlock()
+	var heads block.Frontier
+	for _, head := range r.view.MainHeads() {
+		if first := r.unconfirmed.Load(); first != nil && first.Creator == head.Creator && first.Sequence <= head.Sequence {
+			head.Sequence = first.Sequence - 1
+			head.Hash = testnetwork.Must(r.view.HashAt(head.Creator, head.Sequence))
+		}
+		if head.Sequence > 0 && !r.view.HasForks(head.Creator) {
+			heads = append(heads, head)
+		}
+	}
+	r.sharedFrontiers = append(r.sharedFrontiers, heads)
+	isKnown := func(head block.ID) bool {
+		return previous.Version > 0 && slices.Contains(r.sharedFrontiers[previous.Version-1], head)
+	}
+	heads = slices.DeleteFunc(slices.Clone(heads), isKnown)
+	return quorum.SharedChanges{Heads: heads, Version: quorum.Version(len(r.sharedFrontiers)), Changed: changed}
+}
+
+func (r *fakeReplica) CheckSharing() error {
+	if r.unconfirmed.Load() != nil && !r.isConfirmationExpected.Load() {
+		return quorum.ErrNoSecondHolder
 	}
 	return nil
 }
 
 func (r *fakeReplica) AwaitDocumentHolder(context.Context) error {
 	if r.areDocumentsUnconfirmed.Load() {
-		return replica.ErrNoSecondHolder
+		return quorum.ErrNoSecondHolder
 	}
 	return nil
 }
@@ -251,6 +280,7 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 	f.store = testnetwork.Must(
 		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}),
 	)
+	f.replica.view = f.store.Durable()
 	server := testnetwork.Must(New(Options{
 		CheckMeshCertificate: func() error {
 			if f.hasUnknownCertificate.Load() {

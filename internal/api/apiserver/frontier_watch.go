@@ -1,26 +1,25 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 )
 
-const (
-	defaultFrontierInterval = 20 * time.Millisecond
-	// sharedHeadsDelay is how long a response waits for a second holder before the shared heads overtake it.
-	// A sibling that keeps up confirms a block within one tick and an fsync.
-	sharedHeadsDelay = 40 * time.Millisecond
-)
+const defaultFrontierInterval = 20 * time.Millisecond
 
-// frontierWatch is the state of one WatchFrontier call.
+// frontierWatch is the state of one WatchFrontier call. After its first response it follows the frontier that the node
+// shares with its siblings, so no block waits for the second holder of another.
 type frontierWatch struct {
 	*blockService
 	stream   lacev1.LaceServiceWatchFrontierServerStream
@@ -28,8 +27,21 @@ type frontierWatch struct {
 	interval time.Duration
 	heartbeat
 	response lacev1.WatchFrontierResponse
-	// sentSequences has the highest head of each creator in the responses so far.
-	sentSequences map[block.MemberID]uint64
+	shared   quorum.SharedChanges
+	// firstSequences has the heads of the first response that the shared frontier has not passed.
+	firstSequences map[block.MemberID]uint64
+	forks          forkHeads
+}
+
+// forkHeads has the changed heads of forked creators, which the shared frontier omits.
+type forkHeads struct {
+	// unsent were durable at version, and have waited for a second holder since readAt. unconfirmed still do.
+	unsent, unconfirmed block.Frontier
+	isTruncated         bool
+	version             blockstore.Version
+	readAt              time.Time
+	// isRereadDue is set once they are sent, since their creators may have changed meanwhile.
+	isRereadDue bool
 }
 
 func (s *blockService) WatchFrontier(
@@ -37,98 +49,116 @@ func (s *blockService) WatchFrontier(
 	request *lacev1.WatchFrontierRequest,
 	stream lacev1.LaceServiceWatchFrontierServerStream,
 ) error {
-	w := &frontierWatch{
-		blockService: s, stream: stream, isPacked: request.GetPacked(), interval: defaultFrontierInterval,
-		sentSequences: map[block.MemberID]uint64{},
-	}
+	w := &frontierWatch{blockService: s, stream: stream, isPacked: request.GetPacked(), interval: defaultFrontierInterval}
 	if request.GetInterval() != nil {
 		w.interval = request.GetInterval().AsDuration()
 		if w.interval < 0 || w.interval > lacev1.MaxWait {
 			return newInvalidArgument("interval is %v, expected 0 to %v", w.interval, lacev1.MaxWait)
 		}
 	}
-	var delta block.Frontier
-	var version blockstore.Version
-	poll := time.NewTicker(maxStaleSilence)
+	if err := w.sendAllHeads(ctx); err != nil {
+		return err
+	}
+	poll := time.NewTicker(maxStaleSilence / 2)
 	defer poll.Stop()
 	for {
-		changed, staleness := s.Store.Changed(), s.checkCurrent()
-		delta, version = s.view.AppendChangedHeads(delta[:0], version)
-		now := time.Now()
-		isDue, err := w.isDue(staleness)
-		if err != nil && len(delta) == 0 {
+		if remaining := w.interval - time.Since(w.sentAt); remaining > 0 && !ctxtime.Sleep(ctx, remaining) {
+			return ctx.Err()
+		}
+		if err := w.sendChanges(ctx); err != nil {
 			return err
 		}
-		if len(delta) > 0 || isDue {
-			if now, err = w.sendDelta(ctx, delta, now); err != nil {
-				return err
-			}
+		if w.forks.isRereadDue {
+			continue
 		}
 		select {
-		case <-changed:
+		case <-w.shared.Changed:
 		case <-poll.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if remaining := w.interval - time.Since(now); remaining > 0 && !ctxtime.Sleep(ctx, remaining) {
-			return ctx.Err()
-		}
 	}
 }
 
-// sendDelta sends the changed heads once they have a second holder, and returns the start of the next interval.
-// A node can be ahead of both siblings with one creator, such as a flooder. So that this delays no other creator, the
-// watch meanwhile sends the heads that a sibling shares.
-func (w *frontierWatch) sendDelta(ctx context.Context, delta block.Frontier, observedAt time.Time) (time.Time, error) {
-	delta, isTruncated := limitHeads(delta)
-	waiting, stopWaiting := context.WithCancel(ctx)
-	defer stopWaiting()
-	result := make(chan error, 1)
-	go func() {
-		result <- w.awaitSecondHolder(waiting, delta...)
-		stopWaiting()
-	}()
-	overtaken := map[block.MemberID]bool{}
-	// The first response holds every head.
-	for !w.sentAt.IsZero() && ctxtime.Sleep(waiting, max(w.interval, sharedHeadsDelay)) {
-		now := time.Now()
-		heads := slices.DeleteFunc(w.Replica.ListSharedHeads(waiting), func(head block.ID) bool {
-			return head.Sequence <= w.sentSequences[head.Creator]
-		})
-		if len(heads) == 0 || w.awaitSecondHolder(waiting, heads...) != nil {
-			continue
+// sendAllHeads sends the node's own frontier, which the barrier of the request has made complete.
+func (w *frontierWatch) sendAllHeads(ctx context.Context) error {
+	var heads block.Frontier
+	heads, w.forks.version = w.view.AppendChangedHeads(nil, 0)
+	observedAt := time.Now()
+	heads, isTruncated := limitHeads(heads)
+	if err := w.awaitSecondHolder(ctx, heads...); err != nil {
+		return err
+	}
+	w.firstSequences = make(map[block.MemberID]uint64, len(heads))
+	for _, head := range heads {
+		w.firstSequences[head.Creator] = head.Sequence
+	}
+	return w.sendHeads(heads, isTruncated, observedAt)
+}
+
+// sendChanges sends the heads that have gained a second holder, or a heartbeat if that is due.
+func (w *frontierWatch) sendChanges(ctx context.Context) error {
+	staleness := w.checkCurrent()
+	w.shared = w.Replica.GetSharedChanges(w.shared)
+	observedAt := time.Now()
+	heads := slices.DeleteFunc(w.shared.Heads, w.isInFirstResponse)
+	forks, isTruncated, forkErr := w.takeConfirmedForks()
+	if len(forks) > 0 {
+		// A creator that has forked just now can be among the shared heads too.
+		heads = slices.DeleteFunc(heads, func(head block.ID) bool { return len(forks.HeadsOf(head.Creator)) > 0 })
+		heads = append(heads, forks...)
+	}
+	if len(heads) == 0 {
+		if err := cmp.Or(forkErr, w.Replica.CheckSharing()); err != nil {
+			return connect.NewError(connect.CodeUnavailable, err.Error())
 		}
-		if err := w.sendHeads(heads, false, now); err != nil {
-			return now, err
-		}
-		for _, head := range heads {
-			overtaken[head.Creator] = true
+		if isDue, err := w.isDue(staleness); !isDue {
+			return err
 		}
 	}
-	if err := <-result; err != nil {
-		return observedAt, err
+	if err := w.awaitBarHolder(ctx, heads); err != nil {
+		return err
 	}
-	if len(overtaken) == 0 {
-		return observedAt, w.sendHeads(delta, isTruncated, observedAt)
+	slices.SortFunc(heads, block.ID.Compare)
+	return w.sendHeads(heads, isTruncated, observedAt)
+}
+
+func (w *frontierWatch) isInFirstResponse(head block.ID) bool {
+	if len(w.firstSequences) == 0 {
+		return false
 	}
-	// A creator that was sent beyond delta has changed since, so the next delta has all its heads.
-	delta = slices.DeleteFunc(delta, func(head block.ID) bool {
-		return overtaken[head.Creator] && head.Sequence <= w.sentSequences[head.Creator]
-	})
-	if len(delta) == 0 {
-		return w.sentAt, nil
+	if head.Sequence <= w.firstSequences[head.Creator] {
+		return true
 	}
-	if !ctxtime.Sleep(ctx, w.interval-time.Since(w.sentAt)) {
-		return observedAt, ctx.Err()
+	delete(w.firstSequences, head.Creator)
+	return false
+}
+
+// takeConfirmedForks returns all heads of the forked creators that have changed, once they have a second holder.
+func (w *frontierWatch) takeConfirmedForks() (heads block.Frontier, isTruncated bool, _ error) {
+	forks := &w.forks
+	forks.isRereadDue = false
+	if len(forks.unsent) == 0 && len(w.view.ListForked()) > 0 {
+		heads, forks.version = w.view.AppendChangedHeads(nil, forks.version)
+		forked := w.view.ListForked()
+		heads = slices.DeleteFunc(heads, func(head block.ID) bool { return !slices.Contains(forked, head.Creator) })
+		forks.unsent, forks.isTruncated = limitHeads(heads)
+		forks.unconfirmed, forks.readAt = forks.unsent, time.Now()
 	}
-	now := time.Now()
-	return now, w.sendHeads(delta, isTruncated, now)
+	if len(forks.unsent) == 0 {
+		return nil, false, nil
+	}
+	if forks.unconfirmed = w.Replica.SelectUnconfirmed(forks.unconfirmed); len(forks.unconfirmed) == 0 {
+		heads, forks.unsent, forks.isRereadDue = forks.unsent, nil, true
+		return heads, forks.isTruncated, nil
+	}
+	if time.Since(forks.readAt) > quorum.MaxStaleness {
+		return nil, false, quorum.ErrNoSecondHolder
+	}
+	return nil, false, nil
 }
 
 func (w *frontierWatch) sendHeads(heads block.Frontier, isTruncated bool, observedAt time.Time) error {
-	for _, head := range heads {
-		w.sentSequences[head.Creator] = max(w.sentSequences[head.Creator], head.Sequence)
-	}
 	if w.isPacked {
 		w.response.PackedHeads = heads.AppendEncoding(w.response.PackedHeads[:0])
 	} else {

@@ -32,41 +32,46 @@ func TestCreatorWithoutASecondHolderDelaysNoOtherInAFrontierWatch(t *testing.T) 
 			t.Fatalf("heads = %v, expected %v", heads, expected)
 		}
 	}
-	shareHeads := func(heads ...block.ID) { f.replica.sharedHeads.Store(new(block.NewFrontier(heads))) }
 	expectHeads(honest.Head(), flooder.Head())
 
-	shareHeads(honest.Head(), flooder.Head())
+	f.replica.isConfirmationExpected.Store(true)
 	ranges := []*block.HashedRange{honest.Extend(1), flooder.Extend(9)}
 	f.replica.unconfirmed.Store(new(flooder.IDAt(6)))
 	f.check(testgraph.Store(f.store, [][]*block.HashedRange{ranges}, time.Now()))
-	shareHeads(honest.Head(), flooder.IDAt(5))
 	expectHeads(honest.Head(), flooder.IDAt(5))
 
-	// The waiting response must not move this head back.
 	f.expose(honest.Extend(1))
-	shareHeads(honest.Head(), flooder.IDAt(5))
 	expectHeads(honest.Head())
 
 	f.replica.unconfirmed.Store(nil)
 	expectHeads(flooder.Head())
 }
 
-func TestFrontierWatchSendsNoSharedHeadWithoutASecondHolder(t *testing.T) {
+func TestFrontierWatchSendsAllHeadsOfAForkedCreatorOnceTheyHaveASecondHolder(t *testing.T) {
 	f := newFixture(t)
-	chain := f.chains[1]
-	f.expose(chain.Extend(1))
-	confirmed := chain.Head()
+	honest, offender := f.chains[1], f.chains[2]
+	f.expose(offender.Extend(1))
 	stream := testnetwork.Must(f.api.WatchFrontier(t.Context(), &lacev1.WatchFrontierRequest{}))
-	testnetwork.Must(stream.Receive())
-	next := chain.Extend(1)
-	f.replica.unconfirmed.Store(new(chain.Head()))
-	f.replica.sharedHeads.Store(&block.Frontier{confirmed})
-	f.expose(next)
-	f.replica.sharedHeads.Store(&block.Frontier{chain.Head()})
-	hasHeads := func(response *lacev1.WatchFrontierResponse) bool { return len(response.GetHeads()) > 0 }
-	if err := receiveAll(stream, hasHeads); err == nil {
-		t.Error("the watch has sent a head that a sibling has advertised, but not confirmed")
+	defer stream.Close()
+	expectHeads := func(expected ...block.ID) {
+		t.Helper()
+		var heads []string
+		for len(heads) == 0 {
+			heads = testnetwork.Must(stream.Receive()).GetHeads()
+		}
+		if !slices.Equal(heads, formatAll(block.NewFrontier(expected))) {
+			t.Fatalf("heads = %v, expected %v", heads, expected)
+		}
 	}
+	expectHeads(offender.Head())
+	fork := offender.Fork(0)
+	forkRange := fork.Extend(2)
+	f.replica.isConfirmationExpected.Store(true)
+	f.replica.unconfirmed.Store(new(fork.Head()))
+	f.expose(forkRange, honest.Extend(1))
+	expectHeads(honest.Head())
+	f.replica.unconfirmed.Store(nil)
+	expectHeads(offender.Head(), fork.Head())
 }
 
 func TestWatchAtAStaleNodeWaitsForASecondHolderNoLongerThanItMayBeSilent(t *testing.T) {
@@ -76,7 +81,7 @@ func TestWatchAtAStaleNodeWaitsForASecondHolderNoLongerThanItMayBeSilent(t *test
 	testnetwork.Must(stream.Receive())
 	next := f.chains[1].Extend(1)
 	f.replica.unconfirmed.Store(new(next.LastID()))
-	f.replica.sharedHeads.Store(&block.Frontier{})
+	f.replica.isConfirmationExpected.Store(true)
 	f.replica.isStale.Store(true)
 	f.expose(next)
 	err := receiveAll(stream, func(response *lacev1.WatchFrontierResponse) bool { return len(response.GetHeads()) > 0 })

@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -43,7 +44,8 @@ type Replica interface {
 	AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error
 	AwaitSecondHolder(ctx context.Context, ids []block.ID) error
 	SelectUnconfirmed(ids []block.ID) []block.ID
-	ListSharedHeads(ctx context.Context) block.Frontier
+	GetSharedChanges(previous quorum.SharedChanges) quorum.SharedChanges
+	CheckSharing() error
 	AwaitDocumentHolder(ctx context.Context) error
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))

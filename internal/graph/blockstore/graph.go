@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"container/list"
 	"math"
 	"slices"
 	"sort"
@@ -80,6 +81,8 @@ type chain struct {
 	digests   [levelCount]chainDigest
 	// versions holds the version at which a head of the chain last changed.
 	versions [levelCount]Version
+	// recencyElement is the chain's element of graph.recency, or nil.
+	recencyElement *list.Element
 }
 
 // graph holds the heads and credentials of all creators.
@@ -87,6 +90,8 @@ type graph struct {
 	networkID block.Hash
 	chains    map[block.MemberID]*chain
 	sorted    []*chain // by creator
+	// recency has each *chain with a durable block, in the order of their durable versions.
+	recency list.List
 	// unusedChains is allocated in bulk, so that the chains share few pages and TLB entries.
 	unusedChains []chain
 	// forked lists the creators with fork branches. It is only appended to.

@@ -50,6 +50,7 @@ func (r *recovery) recoverLog() error {
 	r.store.ends, r.store.versions = [levelCount]position{end, end}, [levelCount]Version{1, 1}
 	for _, owner := range r.store.graph.sorted {
 		owner.versions, owner.digests[durableLevel] = r.store.versions, owner.digests[committedLevel]
+		r.store.graph.recordDurableChange(owner)
 		for _, b := range owner.branches {
 			b.heads[durableLevel] = b.heads[committedLevel]
 		}

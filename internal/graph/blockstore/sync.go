@@ -105,6 +105,7 @@ func (s *Store) advanceDurable(work *syncWork) {
 		update.branch.chain.digests[durableLevel].replace(&update.branch.heads[durableLevel], &update.head)
 		update.branch.heads[durableLevel] = update.head
 		update.branch.chain.versions[durableLevel] = s.versions[durableLevel]
+		s.graph.recordDurableChange(update.branch.chain)
 	}
 	s.graph.unlistSponsored()
 	s.ends[durableLevel], s.syncedBytes = work.end, work.appendedBytes

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -81,7 +82,7 @@ func TestSharedHeadsEndAtTheLastBlockThatASiblingHolds(t *testing.T) {
 	}
 	m.publish(1, 3)
 	m.expectExposed(5*time.Second, []*node{leading}, m.chains[1].Head())
-	if heads := leading.limitMainHeads(leading.collectSiblingSequences()); !slices.Equal(heads, expected) {
+	if heads := block.NewFrontier(leading.GetSharedChanges(quorum.SharedChanges{}).Heads); !slices.Equal(heads, expected) {
 		t.Errorf("the shared heads are %v, expected %v", heads, expected)
 	}
 }

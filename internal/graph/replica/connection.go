@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -32,6 +33,7 @@ type connection struct {
 	neighbor *routing.Neighbor
 	source   *catchup.Source
 	exchange *membership.Exchange
+	sibling  *quorum.Sibling // nil for a peer
 
 	unread            []byte // the rest of a received frame
 	frameBytes        int    // of that whole frame
@@ -43,7 +45,6 @@ type connection struct {
 	holderQueries    []*wire.HolderQuery // unanswered; the first is being looked up
 	isReadingAnchors bool
 	frontiers        frontierLink
-	secondHolder     secondHolderLink
 
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another

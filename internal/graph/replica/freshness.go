@@ -9,13 +9,14 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // MaxStaleness is the age up to which a reached frontier keeps a node ready, and lets it keep a wait or a watch silent.
-const MaxStaleness = 3 * time.Second
+const MaxStaleness = quorum.MaxStaleness
 
 // probeInterval is the least time between two probes of a link. An idle node probes with each heartbeat.
 const probeInterval = 250 * time.Millisecond

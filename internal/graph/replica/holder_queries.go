@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -26,7 +27,7 @@ type holderQueries struct {
 	loop          eventloop.Loop
 	durable       blockstore.View
 	links         *linkSet
-	secondHolders *secondHolders
+	secondHolders *quorum.Holders
 
 	open       map[uint64]*holderQuery
 	lastSerial uint64
@@ -92,7 +93,7 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 	q.loop.Offload(func() {
 		answer := &wire.HolderAnswer{Serial: query.Serial, AreDurable: q.durable.ContainsEach(query.Blocks)}
 		// This follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
-		if isSibling && !q.secondHolders.isCounted(sender.link) {
+		if isSibling && !q.secondHolders.IsCounted(sender.link) {
 			clear(answer.AreDurable)
 		}
 		if query.NeedsSecondHolder {
@@ -115,7 +116,7 @@ func (q *holderQueries) denyUnconfirmed(ids []block.ID, areDurable []bool) {
 			held = append(held, id)
 		}
 	}
-	unconfirmed := q.secondHolders.requestBlocks(held)
+	unconfirmed := q.secondHolders.SelectWithoutSecondHolder(held)
 	for index, id := range ids {
 		areDurable[index] = areDurable[index] && !slices.Contains(unconfirmed, id)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,8 @@ type mesh struct {
 	nodes   []*node
 	// outsideBytes counts, per member, the bytes sent to it by other organizations.
 	outsideBytes map[block.MemberID]int
+	// tap, unless it is nil, sees every frame.
+	tap func(from, to network.Peer, frame []byte)
 }
 
 type node struct {
@@ -35,6 +38,8 @@ type node struct {
 	loop   *scheduler.Loop
 	store  *blockstore.Store
 	memory Memory
+	// version, unless it is 0, is the highest that the node offers on a new link.
+	version protocol.Version
 	// editStore, unless it is nil, changes the options of the store.
 	editStore func(*blockstore.Options)
 }
@@ -47,14 +52,21 @@ func newMesh(t *testing.T, organizationCount, reach int) *mesh {
 		members:      testnetwork.New(1, organizationCount),
 		outsideBytes: map[block.MemberID]int{},
 	}
-	m.links = simnet.New(
-		m.Scheduler,
-		simnet.Options{MaxJitter: time.Millisecond, WindowBytes: 8 << 20, Tap: func(from, to network.Peer, frame []byte) {
+	m.links = simnet.New(m.Scheduler, simnet.Options{
+		MaxJitter: time.Millisecond, WindowBytes: 8 << 20,
+		Tap: func(from, to network.Peer, frame []byte) {
 			if from.Member != to.Member {
 				m.outsideBytes[to.Member] += len(frame)
 			}
-		}},
-	)
+			if m.tap != nil {
+				m.tap(from, to, frame)
+			}
+		},
+		GetVersion: func(peer network.Peer) protocol.Version {
+			index := slices.IndexFunc(m.nodes, func(n *node) bool { return n.peer == peer })
+			return cmp.Or(m.nodes[index].version, protocol.Current)
+		},
+	})
 	for _, member := range m.members.Members {
 		m.chains = append(m.chains, member.NewChain())
 		for nodeIndex := range network.NodeCount {

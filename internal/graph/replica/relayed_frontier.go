@@ -29,7 +29,7 @@ func (r *Replica) updateRelayedTargets() {
 // isOnlyCountedSibling is false for both siblings until the node has started Raft.
 func (r *Replica) isOnlyCountedSibling(nodeIndex int) bool {
 	siblings, _ := r.links.partition()
-	counted := slices.DeleteFunc(siblings, func(open *connection) bool { return !r.secondHolders.isCounted(open.link) })
+	counted := slices.DeleteFunc(siblings, func(open *connection) bool { return !r.secondHolders.IsCounted(open.link) })
 	return len(counted) == 1 && counted[0].link.Peer().NodeIndex == nodeIndex
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
@@ -76,6 +77,8 @@ type Options struct {
 
 // Replica is the mesh's network.Handler. Its exported methods are safe for concurrent use.
 type Replica struct {
+	quorum.Barriers
+
 	options Options
 	view    blockstore.View    // committed, for the loop
 	trigger *eventloop.Trigger // starts a tick
@@ -113,8 +116,7 @@ type Replica struct {
 	counters   Counters
 
 	frontiers      *siblingFrontiers
-	secondHolders  *secondHolders
-	sharedHeads    sharedHeadsCache
+	secondHolders  *quorum.Holders
 	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests
@@ -191,7 +193,10 @@ func (r *Replica) createComponents() {
 		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.recovery = newRecovery(&r.options)
-	r.secondHolders = newSecondHolders(loop, store.Durable(), r.links)
+	r.secondHolders = quorum.NewHolders(quorum.HolderOptions{
+		Loop: loop, Store: store, GetDocuments: r.registry.State, IsAlone: r.recovery.isAlone.Load,
+	})
+	r.Barriers = r.secondHolders
 	r.frontiers = &siblingFrontiers{
 		loop: loop, durable: store.Durable(), registry: r.registry, holders: r.secondHolders, recovery: r.recovery,
 	}
@@ -203,7 +208,7 @@ func (r *Replica) createComponents() {
 	r.frontiers.ownHolders = r.ownHolders
 	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
 	r.syncer = &syncer{
-		loop: loop, store: store, stages: r.options.Stages, onSync: func() { r.hasChanged = true }, onFailure: r.fail,
+		loop: loop, store: store, stages: r.options.Stages, onSync: r.handleSync, onFailure: r.fail,
 	}
 	r.ticker = ticker{
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
@@ -252,9 +257,11 @@ func (r *Replica) openLink(link network.Link) {
 	if !opened.neighbor.IsSibling() {
 		opened.pendingSequence = r.gate.Tail(link.Peer().Member).Sequence
 	}
+	if opened.neighbor.IsSibling() {
+		opened.sibling = r.secondHolders.AddSibling(link, opened, opened.flush)
+	}
 	r.links.add(opened)
 	r.links.closeBarred(r.registry.State())
-	r.secondHolders.askSiblings()
 }
 
 // HandleClose implements network.Handler.
@@ -264,6 +271,9 @@ func (r *Replica) HandleClose(link network.Link) {
 			return
 		}
 		closed := r.links.remove(link, r.options.Loop.Now())
+		if closed.sibling != nil {
+			r.secondHolders.RemoveSibling(closed.sibling)
+		}
 		r.server.RemoveLink(link)
 		r.fetcher.RemoveSource(closed.source)
 		r.table.RemoveNeighbor(closed.neighbor, r.options.Loop.Now())

@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -69,7 +70,7 @@ type siblingFrontiers struct {
 	loop       eventloop.Loop
 	durable    blockstore.View
 	registry   *membership.Registry
-	holders    *secondHolders
+	holders    *quorum.Holders
 	ownHolders *ownHolders
 	recovery   *recovery
 }
@@ -85,7 +86,7 @@ func (f *siblingFrontiers) addRequest(sibling *connection, request frontierReque
 }
 
 // retryNow ends the delay before the queries that the siblings have answered without use.
-func (f *siblingFrontiers) retryNow(siblings []*connection) {
+func (f *siblingFrontiers) retryNow(siblings ...*connection) {
 	for _, sibling := range siblings {
 		sibling.frontiers.retryAt, sibling.frontiers.retryDelay = time.Time{}, 0
 		f.sendMessages(sibling)
@@ -114,20 +115,20 @@ func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
 		state.documents, state.queryRequestCount = f.registry.State(), sibling.exchange.CountRequests()
 		digest, _ := f.durable.GetDigest(f.durable.ListForked())
 		sibling.Send(&wire.FrontierQuery{
-			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads), ForkDigest: digest,
-			NeedsThird: slices.ContainsFunc(state.asked, needsThird),
+			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads) || f.holders.NeedsPolling(sibling.sibling),
+			ForkDigest: digest, NeedsThird: slices.ContainsFunc(state.asked, needsThird),
 		})
 	}
 	return true
 }
 
 func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
-	return len(sibling.frontiers.queued) > 0 ||
-		f.holders.documents.Load() != f.registry.State() && f.holders.isCounted(sibling.link)
+	return len(sibling.frontiers.queued) > 0 || f.holders.NeedsPolling(sibling.sibling) ||
+		!f.holders.HaveDocumentsSecondHolder() && f.holders.IsCounted(sibling.link)
 }
 
 func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
-	isCounted, third := f.holders.isCounted(sibling.link), sibling.frontiers.thirdTarget
+	isCounted, third := f.holders.IsCounted(sibling.link), sibling.frontiers.thirdTarget
 	answer := &wire.FrontierAnswer{
 		CountsReceiver:        isCounted,
 		IsRecovered:           f.recovery.isComplete.Load(),
@@ -160,24 +161,27 @@ func (f *siblingFrontiers) handleQuery(sender *connection, query *wire.FrontierQ
 }
 
 // handleAnswer looks the heads up off the loop, since those of a sibling that lags are read from the disk.
-func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.FrontierAnswer) {
+func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.FrontierAnswer) error {
 	state := &sender.frontiers
 	if !state.isOpen || state.isAnswered {
-		return
+		return nil
+	}
+	if err := f.holders.HandlePolledHeads(sender.sibling, answer); err != nil {
+		return err
 	}
 	state.isAnswered = true
 	f.ownHolders.recordReported(answer.ExportableHead)
-	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.isCounted(sender.link) {
-		f.holders.recordDocuments(state.documents)
+	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.IsCounted(sender.link) {
+		f.holders.RecordDocuments(state.documents)
 	}
 	if len(state.asked) == 0 || state.queryRequestCount != sender.exchange.CountRequests() || !f.registry.IsDurable() ||
-		!f.holders.admission.Load().admitsProcess(sender.link) {
+		!f.holders.IsAdmitted(sender.link) {
 		f.finishQuery(sender)
-		return
+		return nil
 	}
 	frontier := &siblingFrontier{
 		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
-		isQuorum: answer.CountsReceiver && f.holders.isCounted(sender.link),
+		isQuorum: answer.CountsReceiver && f.holders.IsCounted(sender.link),
 		forked:   answer.Forked, isTruncated: answer.IsTruncated, holdsThird: answer.HoldsThird,
 	}
 	deliver := func() {
@@ -188,11 +192,12 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 	}
 	if len(answer.Heads) == 0 {
 		deliver()
-		return
+		return nil
 	}
 	f.loop.Offload(func() {
 		frontier.missing = slices.DeleteFunc(answer.Heads, func(head block.ID) bool { return isReached(f.durable, head) })
 	}, deliver)
+	return nil
 }
 
 // finishQuery starts the next query: at once for a new request, and otherwise after a delay.

@@ -65,6 +65,7 @@ func (r *Replica) applyMembership() {
 	r.tips.setBarred(barredTipRules{
 		self: r.options.Self.Member, members: r.barred.members,
 		branchLimit: r.quotas.GetOwnBranchLimit(), byteBudget: r.quotas,
+		hasSecondHolder: func(id block.ID) bool { return len(r.SelectWithoutSecondHolder([]block.ID{id})) == 0 },
 	})
 	r.links.closeBarred(state)
 	r.ingester.reviewPending(r.options.Loop.Now())

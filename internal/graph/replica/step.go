@@ -113,8 +113,7 @@ func (r *Replica) runHeartbeat() {
 	r.maintainer.RunHeartbeat()
 	r.hashes.retryOverdue()
 	r.ownHolders.askPeers()
-	// A node that loses both siblings can then still list all but its newest blocks.
-	r.secondHolders.requestBlocks(r.options.Store.Durable().MainHeads())
+	r.secondHolders.RunHeartbeat()
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()
 	}
@@ -224,7 +223,12 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.FrontierQuery:
 		r.frontiers.handleQuery(sender, message)
 	case *wire.FrontierAnswer:
-		r.frontiers.handleAnswer(sender, message)
+		return r.frontiers.handleAnswer(sender, message)
+	case *wire.DurableHeads:
+		if sender.sibling == nil {
+			return errors.New("another organization has sent DurableHeads")
+		}
+		return r.secondHolders.HandleHeads(sender.sibling, message)
 	case *wire.Balances:
 		r.handleBalances(sender, message)
 	case *wire.Heads:
@@ -261,7 +265,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.holders.handleQuery(sender, message)
 	case *wire.HolderAnswer:
 		if sender.neighbor.IsSibling() {
-			return r.secondHolders.handleAnswer(sender, message)
+			return r.secondHolders.HandleAnswer(sender.sibling, message)
 		}
 		r.holders.handleAnswer(sender, message)
 	case *wire.RestoreRequest:
@@ -281,6 +285,7 @@ func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bo
 	hasUnsentDocuments := recipient.exchange.Flush()
 	r.sendBalances(recipient, now)
 	if neighbor.IsSibling() {
+		r.secondHolders.QueueHeads(recipient.sibling)
 		r.frontiers.queueMessages(recipient)
 	}
 	if neighbor.HasAnnounced() {

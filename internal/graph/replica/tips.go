@@ -19,7 +19,7 @@ import (
 const tipBlocksPerSecond, maxTipBlocksPerSecond = 90_000, 900_000
 
 // tipSelectionTimeout is how long a selected tip may take to appear in an own block. After that it is selected
-// again: its confirmation by a sibling, its proposal or its leader may have failed.
+// again: its proposal or its leader may have failed.
 const tipSelectionTimeout = 3 * time.Second
 
 type tipCreator struct {
@@ -142,13 +142,13 @@ func (s *tipSelector) advance(
 	}
 }
 
-// SelectTips returns up to limit durable blocks of other members, each later
-// than that member's last tip. With recordsOnly it skips members whose new
+// SelectTips returns up to limit blocks of other members that have a second holder,
+// each later than that member's last tip. With recordsOnly it skips members whose new
 // blocks are all empty, so that witnessing stops when the network is quiet.
 func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
 	now := r.options.Loop.Now()
 	tips := r.tips.selectBarredHeads(limit, now)
-	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, now) {
+	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, r.secondHolders.GetConfirmedSequence, now) {
 		var err error
 		if tip.Hash, err = r.options.Store.Durable().WithArchiveBudget().HashAt(tip.Creator, tip.Sequence); err == nil {
 			tips = append(tips, tip)
@@ -163,7 +163,12 @@ func (s *tipSelector) selectBarredHeads(limit int, now time.Time) []block.ID {
 	return s.barred.selectTips(limit, now)
 }
 
-func (s *tipSelector) selectSequences(limit int, recordsOnly bool, now time.Time) (tips []block.ID) {
+func (s *tipSelector) selectSequences(
+	limit int,
+	recordsOnly bool,
+	getConfirmedSequence func(block.MemberID) uint64,
+	now time.Time,
+) (tips []block.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for count := 0; count < len(s.order) && len(tips) < limit; count++ {
@@ -172,9 +177,12 @@ func (s *tipSelector) selectSequences(limit int, recordsOnly bool, now time.Time
 		if creator.witnessed > creator.selected || now.Sub(creator.selectedAt) > tipSelectionTimeout {
 			creator.selected = creator.witnessed
 		}
-		if creator.eligible > creator.selected && (!recordsOnly || creator.lastRecord > creator.selected) {
-			creator.selected, creator.selectedAt = creator.eligible, now
-			tips = append(tips, block.ID{Creator: creator.id, Sequence: creator.eligible})
+		if creator.eligible <= creator.selected || recordsOnly && creator.lastRecord <= creator.selected {
+			continue
+		}
+		if sequence := min(creator.eligible, getConfirmedSequence(creator.id)); sequence > creator.selected {
+			creator.selected, creator.selectedAt = sequence, now
+			tips = append(tips, block.ID{Creator: creator.id, Sequence: sequence})
 		}
 	}
 	return tips

@@ -32,6 +32,8 @@ type barredTipRules struct {
 	members     []block.MemberID
 	branchLimit blockstore.BranchCounts
 	byteBudget  blockstore.ByteBudget
+	// hasSecondHolder also starts the confirmation of a block that has none.
+	hasSecondHolder func(block.ID) bool
 }
 
 // barredHeads selects tips among the blocks of convicted and revoked members. No neighbor relays those, so they
@@ -80,6 +82,7 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 		}
 		if !head.isWitnessed {
 			pendingCounts[id.Creator]++
+			b.hasSecondHolder(id) // It is confirmed by the time that it is due.
 		}
 		heads = append(heads, head)
 	}
@@ -107,7 +110,7 @@ func (b *barredHeads) selectTips(limit int, now time.Time) (tips []block.ID) {
 	for index := range b.heads {
 		head := &b.heads[index]
 		isDue := now.Sub(head.foundAt).Abs() >= barredTipDelay && now.Sub(head.selectedAt).Abs() > tipSelectionTimeout
-		if isDue && !head.isWitnessed && len(tips) < limit {
+		if isDue && !head.isWitnessed && len(tips) < limit && b.hasSecondHolder(head.id) {
 			tips, head.selectedAt = append(tips, head.id), now
 		}
 	}

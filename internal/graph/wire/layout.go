@@ -69,6 +69,7 @@ const (
 	typeTransferringState
 	typeSecondHolderQuery
 	// The types from here on exist from protocol.V5.
+	typeDurableHeads
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -109,6 +110,7 @@ var constructors = [...]func() Message{
 	typeHolderAnswer:      func() Message { return new(HolderAnswer) },
 	typeFrontierQuery:     func() Message { return new(FrontierQuery) },
 	typeFrontierAnswer:    func() Message { return new(FrontierAnswer) },
+	typeDurableHeads:      func() Message { return new(DurableHeads) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
@@ -142,6 +144,7 @@ func (*AnchorAnswer) messageType() byte    { return typeAnchorAnswer }
 func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
 func (*FrontierQuery) messageType() byte   { return typeFrontierQuery }
 func (*FrontierAnswer) messageType() byte  { return typeFrontierAnswer }
+func (*DurableHeads) messageType() byte    { return typeDurableHeads }
 
 func (m *Members) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
@@ -293,6 +296,11 @@ func (m *HolderQuery) code(c *codec) {
 func (m *HolderAnswer) code(c *codec) {
 	c.CodeInteger(&m.Serial)
 	binenc.CodeList(&c.Codec, &m.AreDurable, MaxHolderQueryCount, c.CodeBool)
+}
+
+func (m *DurableHeads) code(c *codec) {
+	binenc.CodeList(&c.Codec, &m.Heads, MaxMemberCount, c.codeID)
+	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
 }
 
 func (m *FrontierQuery) code(c *codec) {

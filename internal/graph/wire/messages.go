@@ -233,6 +233,15 @@ type HolderAnswer struct {
 	AreDurable []bool
 }
 
+// DurableHeads tells a sibling which creators have gained durable blocks since the link's last such message. The
+// sender counts the receiver as a holder.
+type DurableHeads struct {
+	// Heads has the head of each one's main branch.
+	Heads []block.ID
+	// Forked lists those of them that have further branches.
+	Forked []block.MemberID
+}
+
 // FrontierQuery asks a sibling for a FrontierAnswer. Both follow the offers of all documents that their sender holds,
 // and the documents that were requested from it.
 type FrontierQuery struct {

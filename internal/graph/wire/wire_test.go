@@ -64,6 +64,7 @@ func listSampleMessages() []Message {
 		&HolderQuery{Serial: 2, Blocks: []block.ID{id}},
 		&HolderQuery{Serial: 3, Blocks: []block.ID{id}, NeedsSecondHolder: true},
 		&HolderAnswer{Serial: 2, AreDurable: []bool{true, false}},
+		&DurableHeads{Heads: []block.ID{id}, Forked: []block.MemberID{id.Creator}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1, IsIncomplete: true},

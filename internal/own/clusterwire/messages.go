@@ -252,7 +252,8 @@ type BarrierAnswer struct{ Round, Term, Index uint64 }
 
 // PointerQuery asks which of other members' blocks are durable at the receiver.
 type PointerQuery struct {
-	Serial       uint64
+	Serial uint64
+	// IsDeferrable is set only by the tips of protocol.V4.
 	IsDeferrable bool
 	IDs          []block.ID
 }

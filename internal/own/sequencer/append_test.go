@@ -213,14 +213,13 @@ func TestRetryAtLaggingNodeIgnoresLaterConviction(t *testing.T) {
 	}
 }
 
-func TestTipsAreDurableOnTwoNodes(t *testing.T) {
+func TestRecordPointsToTheSelectedTips(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, follower, _ := c.getRoles()
-	replicated, unreplicated := c.consortium.Members[1].NewChain().Extend(1), c.consortium.Members[2].NewChain().Extend(1)
+	replicated := c.consortium.Members[1].NewChain().Extend(1)
 	leader.storeRange(replicated)
 	follower.storeRange(replicated)
-	leader.storeRange(unreplicated)
-	leader.tips = []block.ID{replicated.LastID(), unreplicated.LastID()}
+	leader.tips = []block.ID{replicated.LastID()}
 	follower.appendRecords(1)
 	c.clock.RunFor(2 * time.Second)
 	id := follower.appendRecords(1)[0]

@@ -316,6 +316,9 @@ func (n *node) SelectTips(limit int, _ bool) []block.ID {
 	return tips
 }
 
+// SelectWithoutSecondHolder knows of no push, so only the sequencers' questions find a second holder.
+func (n *node) SelectWithoutSecondHolder(ids []block.ID) []block.ID { return ids }
+
 func (n *node) Publish(signed block.Range) {
 	c := n.cluster
 	hashed, err := block.HashRange(signed)

@@ -210,7 +210,6 @@ func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, 
 		keys:            keys,
 		operations:      s.operations,
 		publisher:       s.publisher,
-		pointers:        s.pointers,
 		proposer:        s.proposer,
 		lastActivity:    s.executor.Now(),
 	}

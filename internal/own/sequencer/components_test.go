@@ -97,6 +97,8 @@ func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return *cmp.Or(f.referenceLimit, new(quota.NoReferenceLimit()))
 }
 
+func (f *fixture) SelectWithoutSecondHolder(ids []block.ID) []block.ID { return ids }
+
 func (f *fixture) IsCatchingUp() bool                                    { return f.isCatchingUp }
 func (f *fixture) RecoverFromOneSibling(int)                             {}
 func (f *fixture) ResumeRecovery()                                       {}

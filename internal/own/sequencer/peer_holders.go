@@ -30,7 +30,7 @@ func (p *pointerChecker) askPeers() {
 	var targets []peerTarget
 	for _, serial := range slices.Sorted(maps.Keys(p.queries)) {
 		query := p.queries[serial]
-		if query.IsDeferrable || p.executor.Now().Sub(query.startedAt) < peerQueryDelay {
+		if p.executor.Now().Sub(query.startedAt) < peerQueryDelay {
 			continue
 		}
 		for i := range query.IDs {
@@ -69,6 +69,8 @@ func (p *pointerChecker) handlePeerAnswer(targets []peerTarget, peer block.Membe
 type holderSet struct {
 	// nodes has a bit per node index of this organization.
 	nodes uint8
+	// isConfirmed means that this node holds the block, and a sibling has pushed it.
+	isConfirmed bool
 	// peers tells for each peer that has answered whether it holds the block.
 	peers map[block.MemberID]bool
 	// isAtMostPeers lets the peers stand in for a second node: most of them hold the block, and two besides its

@@ -21,9 +21,10 @@ const (
 	maxPointerWait = time.Second
 )
 
-// pointerChecker finds out whether other members' blocks have a second holder: a sibling or, for a
-// reference, most peers. The chain points to no others: one lost disk could leave it with a predecessor
-// that nobody holds. See journal/second-holder.md.
+// pointerChecker finds out whether referenced blocks of other members have a second holder: a sibling, or most peers.
+// The chain points to no others: one lost disk could leave it with a predecessor that nobody holds. It asks a sibling
+// about each reference, for the standing of the creator and for blocks that this node lacks.
+// See journal/second-holder.md.
 type pointerChecker struct {
 	selfIndex int
 	executor  *cluster.Executor
@@ -53,21 +54,11 @@ type pointerQuery struct {
 // checkReferences calls done with nil for each ID that has a second holder, and whose creator neither this node nor one
 // sibling has barred. Two nodes hold every revocation or proof that a client has seen.
 func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error) error) error {
-	return p.start(clusterwire.PointerQuery{IDs: ids}, minPointerDelay, done)
-}
-
-// checkTips is checkReferences for blocks that no request waits for. Only siblings are asked.
-func (p *pointerChecker) checkTips(ids []block.ID, done func(errs []error) error) error {
-	return p.start(clusterwire.PointerQuery{IDs: ids, IsDeferrable: true}, tipQueryDelay, done)
-}
-
-func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Duration, done func([]error) error) error {
 	p.lastSerial++
-	message.Serial = p.lastSerial
 	query := &pointerQuery{
-		PointerQuery: message,
-		holders:      make([]holderSet, len(message.IDs)),
-		delay:        delay,
+		PointerQuery: clusterwire.PointerQuery{Serial: p.lastSerial, IDs: ids},
+		holders:      make([]holderSet, len(ids)),
+		delay:        minPointerDelay,
 		done:         done,
 	}
 	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
@@ -91,14 +82,17 @@ func (p *pointerChecker) askSiblings(query *pointerQuery, areDurable []bool) err
 	}
 	query.answered = 0
 	query.recordAnswer(p.selfIndex, areDurable)
+	p.recordConfirmations(query, areDurable)
 	if p.areAllDecided(query) || p.executor.Now().Sub(query.startedAt) > maxPointerWait {
 		return p.finish(query)
 	}
 	// A block that is durable here needs one more holder, so the other sibling is asked only if that is late.
 	fastIndex, hedgeDelay := p.node.SelectFastSibling()
-	if fastIndex != cluster.NoNode && !query.isRepeated && !slices.Contains(areDurable, false) {
+	switch {
+	case p.awaitsOnlyPushes(query, areDurable):
+	case fastIndex != cluster.NoNode && !query.isRepeated && !slices.Contains(areDurable, false):
 		p.node.Send(fastIndex, &query.PointerQuery)
-	} else {
+	default:
 		p.node.Broadcast(&query.PointerQuery)
 	}
 	delay := max(query.delay, hedgeDelay)
@@ -128,6 +122,7 @@ func (p *pointerChecker) handleAnswer(nodeIndex int, answer *clusterwire.Pointer
 	}
 	query.recordAnswer(nodeIndex, answer.AreDurable)
 	for i, isBarred := range answer.AreBarred {
+		// One sibling's bar refuses nothing, since a concurrent amendment can void it.
 		query.holders[i].isUnbarredAtSibling = query.holders[i].isUnbarredAtSibling || !isBarred
 	}
 	return p.finishIfDecided(query)
@@ -143,10 +138,21 @@ func (q *pointerQuery) recordAnswer(nodeIndex int, areDurable []bool) {
 	}
 }
 
-// isStandingConfirmed reports that the block at index i is a tip, or that a sibling has not barred its creator. One
-// sibling's bar refuses nothing, since a concurrent amendment can void it.
-func (q *pointerQuery) isStandingConfirmed(i int) bool {
-	return q.IsDeferrable || q.holders[i].isUnbarredAtSibling
+// recordConfirmations takes the second holders of the blocks that are durable here from the siblings' pushes.
+func (p *pointerChecker) recordConfirmations(query *pointerQuery, areDurable []bool) {
+	for i, isDurable := range areDurable {
+		if holders := &query.holders[i]; isDurable && !holders.isConfirmed {
+			holders.isConfirmed = len(p.graph.SelectWithoutSecondHolder(query.IDs[i:i+1])) == 0
+		}
+	}
+}
+
+// awaitsOnlyPushes reports that a further question would tell no more than the siblings' next pushes do, unless those
+// are overdue.
+func (p *pointerChecker) awaitsOnlyPushes(query *pointerQuery, areDurable []bool) bool {
+	isStandingUnknown := func(holders holderSet) bool { return !holders.isUnbarredAtSibling }
+	return !slices.Contains(areDurable, false) && !slices.ContainsFunc(query.holders, isStandingUnknown) &&
+		p.executor.Now().Sub(query.startedAt) < peerQueryDelay
 }
 
 // isFullyAnswered reports whether each linked sibling, and at least one, has answered the current question.
@@ -170,19 +176,21 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 		isDenied := holders.isDeniedByPeers && p.graph.GetReferenceLimit(query.IDs[i].Creator).IsFlooding
 		return isDenied || p.isBarredReference(query, i)
 	}
-	return holders.hasSecondHolder() && query.isStandingConfirmed(i) && !p.isSpreading(query, i) ||
+	return holders.hasSecondHolder() && holders.isUnbarredAtSibling && !p.isSpreading(query, i) ||
 		p.isBarredReference(query, i)
 }
 
-func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
+func (h *holderSet) hasSecondHolder() bool {
+	return h.isConfirmed || bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers
+}
 
 func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
-	return !query.IsDeferrable && p.graph.IsBarred(query.IDs[i].Creator)
+	return p.graph.IsBarred(query.IDs[i].Creator)
 }
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
-	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers &&
+	return !query.holders[i].isAtThirdOfPeers &&
 		id.Sequence > p.graph.GetReferenceLimit(id.Creator).HeldSequence
 }
 
@@ -190,7 +198,7 @@ func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 // whole chain would wait there.
 func (p *pointerChecker) isSpreading(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
-	return !query.IsDeferrable && id.Sequence > p.graph.GetReferenceLimit(id.Creator).SpreadSequence
+	return id.Sequence > p.graph.GetReferenceLimit(id.Creator).SpreadSequence
 }
 
 func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {
@@ -224,7 +232,7 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 			errs[i] = p.explainAbsence(id)
 		case !holders.hasSecondHolder():
 			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node, and at too few peers", ErrUnavailable, id)
-		case !query.isStandingConfirmed(i):
+		case !holders.isUnbarredAtSibling:
 			errs[i] = fmt.Errorf(
 				"%w: no sibling confirms that the creator of referenced block %s is unbarred",
 				ErrUnavailable,

@@ -72,7 +72,10 @@ type Graph interface {
 	Publish(signed block.Range)
 	FetchTargets(own []block.Range)
 	SetRecoveredOwnSequence(sequence uint64)
+	// SelectTips returns blocks that are durable on two nodes.
 	SelectTips(limit int, recordsOnly bool) []block.ID
+	// SelectWithoutSecondHolder returns those of the node's durable blocks that no sibling is known to hold.
+	SelectWithoutSecondHolder(ids []block.ID) []block.ID
 }
 
 // Keyring holds the node's signing keys. Its methods are safe for concurrent use.

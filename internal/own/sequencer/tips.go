@@ -13,8 +13,6 @@ const (
 	tipsPerPublication = 2
 	// minTipInterval keeps the bytes and lookups of tips from growing with the rate of publications.
 	minTipInterval = 100 * time.Millisecond
-	// tipQueryDelay lets the siblings receive and sync a tip, so that one question confirms it.
-	tipQueryDelay = 40 * time.Millisecond
 )
 
 // tipSelector makes the leader's blocks point to recent blocks of other members.
@@ -26,13 +24,11 @@ type tipSelector struct {
 	keys            *keySelector
 	operations      *operationTable
 	publisher       *publisher
-	pointers        *pointerChecker
 	proposer        *proposer
 
 	// tips are durable on two nodes. They go into the first block after a publication.
-	tips        []block.ID
-	isDue       bool
-	isSelecting bool
+	tips  []block.ID
+	isDue bool
 	// lastActivity is the time of the last block with a record or the last attempt to witness.
 	lastActivity time.Time
 }
@@ -77,7 +73,8 @@ func (t *tipSelector) takeTips(limit int) (pointers []block.Pointer) {
 	return pointers
 }
 
-// addTips moves the confirmed tips into header and confirms the next ones, so that no append waits for them.
+// addTips moves the held tips into header and selects the next ones. Other members store those meanwhile, so that no
+// block waits in their gates for a tip.
 func (t *tipSelector) addTips(header *block.Header) {
 	if !t.isDue || t.executor.Now().Sub(t.lastActivity).Abs() < minTipInterval || !t.publisher.isProgressing() {
 		return
@@ -85,31 +82,13 @@ func (t *tipSelector) addTips(header *block.Header) {
 	header.Pointers = append(header.Pointers, t.takeTips(block.MaxPointers-len(header.Pointers))...)
 	t.isDue = false
 	t.lastActivity = t.executor.Now()
-	t.selectTips(tipsPerPublication, false, func() {})
+	t.selectTips(tipsPerPublication, false)
 }
 
-// selectTips adds to the held tips those that prove durable on two nodes, and then calls done.
-func (t *tipSelector) selectTips(limit int, recordsOnly bool, done func()) {
-	if t.isSelecting {
-		return
+func (t *tipSelector) selectTips(limit int, recordsOnly bool) {
+	for _, id := range t.graph.SelectTips(limit, recordsOnly) {
+		t.holdTip(id)
 	}
-	candidates := t.graph.SelectTips(limit, recordsOnly)
-	if len(candidates) == 0 {
-		done()
-		return
-	}
-	t.isSelecting = true
-	handleResults := func(errs []error) error {
-		for i, id := range candidates {
-			if errs[i] == nil {
-				t.holdTip(id)
-			}
-		}
-		t.isSelecting = false
-		done()
-		return nil
-	}
-	t.executor.Schedule(tipQueryDelay, func() error { return t.pointers.checkTips(candidates, handleResults) })
 }
 
 // holdTip replaces an earlier tip of the same chain. A barred member may have several branches.
@@ -128,11 +107,9 @@ func (t *tipSelector) witnessRecords() {
 		return
 	}
 	t.lastActivity = now
-	t.selectTips(block.MaxPointers-len(t.tips), true, func() {
-		pointers := t.takeTips(block.MaxPointers)
-		if len(pointers) > 0 && t.publisher.isProgressing() {
-			item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Pointers: pointers}}
-			t.proposer.proposeItems(t.operations.addInternal(), [][]byte{item.Encode()}, func(error) {})
-		}
-	})
+	t.selectTips(block.MaxPointers-len(t.tips), true)
+	if pointers := t.takeTips(block.MaxPointers); len(pointers) > 0 {
+		item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Pointers: pointers}}
+		t.proposer.proposeItems(t.operations.addInternal(), [][]byte{item.Encode()}, func(error) {})
+	}
 }

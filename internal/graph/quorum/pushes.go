@@ -1,0 +1,193 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+const (
+	// maxEvidenceCount bounds the pushed heads that a lagging node keeps per creator and sibling.
+	maxEvidenceCount = 64
+	// fullLinkPushInterval is the least time between two pushes on a link whose queue is full.
+	fullLinkPushInterval = 250 * time.Millisecond
+)
+
+// pushState describes the DurableHeads of one link.
+type pushState struct {
+	sentVersion   blockstore.Version
+	sentAt        time.Time
+	receivedCount uint64
+}
+
+// report is what one link has said about one creator.
+type report struct {
+	// latest is the sibling's durable head. It says nothing about this node's branch if hasForks is set.
+	latest   block.ID
+	hasForks bool
+	// evidence has the pushed heads that may yet confirm a block, in ascending order.
+	evidence []block.ID
+	// receivedAt is pushState.receivedCount of the last change.
+	receivedAt uint64
+	// isDenied is set if the two nodes have since turned out to hold different branches.
+	isDenied bool
+}
+
+// HandleSync follows each fsync of the store. With isFrameDue, the caller will soon call QueueHeads for each sibling.
+func (h *Holders) HandleSync(isFrameDue bool) {
+	h.update()
+	for sibling := range h.all {
+		if !isFrameDue || h.isPushUrgent(sibling) {
+			h.QueueHeads(sibling)
+			sibling.flush()
+		}
+	}
+}
+
+// isPushUrgent reports whether the heads for recipient are worth a packet of their own. They are not if the third
+// node has pushed them all, and so probably to both. Of three nodes that sync in turn, the last thus sends none.
+func (h *Holders) isPushUrgent(recipient *Sibling) bool {
+	third := h.findThird(recipient)
+	if third == nil || !h.IsCounted(third.link) {
+		return true
+	}
+	return slices.ContainsFunc(h.ownHeads, func(head block.ID) bool {
+		return h.creators[head.Creator].reports[third.nodeIndex].latest.Sequence < head.Sequence
+	})
+}
+
+// QueueHeads adds the heads that have become durable since the last call to the sibling's next frame.
+func (h *Holders) QueueHeads(recipient *Sibling) {
+	state := &recipient.pushes
+	if recipient.link.Version() < protocol.V5 {
+		return
+	}
+	heads, version := h.durable.AppendChangedMainHeads(h.pushedHeads[:0], state.sentVersion)
+	h.pushedHeads = heads
+	// IsCounted follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
+	if len(heads) == 0 || !h.IsCounted(recipient.link) {
+		return
+	}
+	now := h.options.Loop.Now()
+	if recipient.outbox.IsFull() && now.Sub(state.sentAt).Abs() < fullLinkPushInterval {
+		return
+	}
+	state.sentVersion, state.sentAt = version, now
+	message := wire.DurableHeads{Heads: heads}
+	for _, creator := range h.durable.ListForked() {
+		if slices.ContainsFunc(heads, func(head block.ID) bool { return head.Creator == creator }) {
+			message.Forked = append(message.Forked, creator)
+		}
+	}
+	recipient.outbox.Send(&message)
+}
+
+// HandleHeads takes a sibling's push. An error means that the sibling has broken the protocol.
+func (h *Holders) HandleHeads(sender *Sibling, message *wire.DurableHeads) error {
+	if count := len(h.creators); count > wire.MaxMemberCount {
+		return fmt.Errorf("heads of %d creators were pushed, expected at most %d", count, wire.MaxMemberCount)
+	}
+	h.dropOutdatedEvidence()
+	sender.pushes.receivedCount++
+	h.mutex.Lock()
+	for _, id := range message.Forked {
+		creator := h.getCreatorLocked(id)
+		creator.reports[sender.nodeIndex] = report{hasForks: true, receivedAt: sender.pushes.receivedCount}
+		creator.requireQueries()
+		sender.queries.isSweepDue = true
+	}
+	forked := h.durable.ListForked()
+	for _, head := range message.Heads {
+		creator := h.getCreatorLocked(head.Creator)
+		reported := &creator.reports[sender.nodeIndex]
+		if reported.hasForks || head.Sequence < reported.latest.Sequence {
+			continue
+		}
+		reported.latest, reported.receivedAt, reported.isDenied = head, sender.pushes.receivedCount, false
+		if slices.Contains(forked, head.Creator) {
+			sender.queries.isSweepDue = true
+		} else if head.Sequence > creator.confirmed.Sequence {
+			reported.addEvidence(head, creator.confirmed.Sequence)
+		}
+		sender.queries.isSweepDue = sender.queries.isSweepDue || creator.needsQueries
+	}
+	h.mutex.Unlock()
+	h.update()
+	return nil
+}
+
+// addEvidence keeps the oldest heads, which a lagging node reaches first, and the newest.
+func (r *report) addEvidence(head block.ID, confirmedSequence uint64) {
+	r.dropEvidenceThrough(confirmedSequence)
+	if len(r.evidence) == 0 || r.evidence[len(r.evidence)-1] != head {
+		r.evidence = append(r.evidence[:min(len(r.evidence), maxEvidenceCount-1)], head)
+	}
+}
+
+// dropEvidenceThrough returns the last head that it has dropped, or zero.
+func (r *report) dropEvidenceThrough(sequence uint64) (last block.ID) {
+	count := 0
+	for ; count < len(r.evidence) && r.evidence[count].Sequence <= sequence; count++ {
+		last = r.evidence[count]
+	}
+	r.evidence = slices.Delete(r.evidence, 0, count)
+	return last
+}
+
+// dropOutdatedEvidence follows a change of the admission, and returns the current one. The sibling may meanwhile have
+// lost its disk and recovered through the third node, while this node still sees the old link.
+func (h *Holders) dropOutdatedEvidence() *admission {
+	if current := h.admission.Load(); current != h.reportAdmission {
+		h.reportAdmission = current
+		for sibling := range h.all {
+			sibling.queries.isSweepDue = true
+			for _, creator := range h.creators {
+				reported := &creator.reports[sibling.nodeIndex]
+				reported.evidence, reported.isDenied = nil, false
+			}
+		}
+	}
+	return h.reportAdmission
+}
+
+// confirmByEvidence confirms what a sibling's pushed heads prove without a read of the disk.
+func (h *Holders) confirmByEvidence(creator *creatorState, reported *report) {
+	reached := reported.dropEvidenceThrough(creator.own.Sequence)
+	if reached.Sequence > creator.confirmed.Sequence && h.isOnMainBranch(creator, reached) {
+		creator.confirm(reached)
+	}
+	// A later head that this node has appended, but not yet synced, descends from its durable one.
+	if creator.confirmed != creator.own && len(reported.evidence) > 0 && h.isOnMainBranch(creator, reported.evidence[0]) {
+		creator.confirm(creator.own)
+	}
+}
+
+// isOnMainBranch is false for a block whose hash is no longer in memory.
+func (h *Holders) isOnMainBranch(creator *creatorState, id block.ID) bool {
+	return id == creator.own || id == creator.confirmed || h.options.Store.Committed().IsRecentMainBlock(id)
+}
+
+// NeedsPolling reports that a sibling of protocol.V4, which pushes nothing, may hold an unconfirmed block. The caller
+// then asks for its frontier, and passes the answer to HandlePolledHeads.
+func (h *Holders) NeedsPolling(sibling *Sibling) bool {
+	if sibling.link.Version() >= protocol.V5 || !h.IsCounted(sibling.link) {
+		return false
+	}
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return len(h.pending) > 0 || len(h.requests.ids) > 0
+}
+
+// HandlePolledHeads is HandleHeads for a sibling of protocol.V4. It ignores the answers of others.
+func (h *Holders) HandlePolledHeads(sender *Sibling, answer *wire.FrontierAnswer) error {
+	if sender.link.Version() >= protocol.V5 || !answer.CountsReceiver || len(answer.Heads) == 0 {
+		return nil
+	}
+	sender.queries.isSweepDue = true
+	return h.HandleHeads(sender, &wire.DurableHeads{Heads: answer.Heads, Forked: answer.Forked})
+}
