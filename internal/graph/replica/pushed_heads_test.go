@@ -130,7 +130,12 @@ func TestHeadBetweenTwoPushedOnesIsConfirmed(t *testing.T) {
 	m.storeAlone(lagging, first)
 	if !m.awaitShared(lagging, first.LastID(), 50*time.Millisecond) ||
 		!m.awaitShared(leading, first.LastID(), 50*time.Millisecond) {
-		t.Errorf("the nodes share %v and %v, expected %s", getSharedFrontier(lagging), getSharedFrontier(leading), first.LastID())
+		t.Errorf(
+			"the nodes share %v and %v, expected %s",
+			getSharedFrontier(lagging),
+			getSharedFrontier(leading),
+			first.LastID(),
+		)
 	}
 }
 
@@ -216,7 +221,8 @@ func TestTipsHaveASecondHolderEvenAfterAnOverride(t *testing.T) {
 	holder.OverrideRecovery()
 	m.publish(1, 3)
 	m.publish(2, 3)
-	if !m.awaitShared(holder, m.chains[1].Head(), 5*time.Second) || !m.awaitShared(holder, m.chains[2].Head(), time.Second) {
+	if !m.awaitShared(holder, m.chains[1].Head(), 5*time.Second) ||
+		!m.awaitShared(holder, m.chains[2].Head(), time.Second) {
 		t.Fatal("the override has not lifted the barrier of the frontier")
 	}
 	m.RunFor(time.Second)
