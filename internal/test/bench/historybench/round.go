@@ -141,7 +141,7 @@ func (b *benchmark) measureCatchUp(ctx context.Context, measured *RoundResult) e
 	readAfter, err := b.sumDiskReadBytes()
 	var sentBytes float64
 	for _, n := range b.returning {
-		counters, counterErr := n.ReadCounters(ctx)
+		counters, _, counterErr := n.ReadCounters(ctx)
 		sentBytes, err = sentBytes+counters[testbed.PeerBytes], errors.Join(err, counterErr)
 	}
 	measured.SentMB = int64(sentBytes / 1e6)

@@ -29,6 +29,7 @@ type meter struct {
 	// latest reading of the process with the start count lastStartCount.
 	counters, lastCounters testbed.Counters
 	lastStartCount         int
+	term                   uint32
 	// readings are taken in the middle of the run, and at its edges and those of every limit's window.
 	readings map[workload.Seconds]reading
 	// peakBytes holds the highest anonymous memory in each limit's window, and runPeakBytes overall.
@@ -39,6 +40,7 @@ type meter struct {
 type reading struct {
 	testbed.Counters
 	cpuTime time.Duration
+	term    uint32
 	// exposedSequences holds the highest sequence that the node has exposed, by creator.
 	exposedSequences []uint64
 	storedBytes      int64
@@ -52,7 +54,7 @@ func (m *meter) updateCounters(ctx context.Context) (isCurrent bool) {
 	if !state.IsRunning {
 		return true
 	}
-	current, err := m.node.ReadCounters(ctx)
+	current, term, err := m.node.ReadCounters(ctx)
 	if err != nil {
 		// A node that has just restarted has received nothing yet, and a fault can end the process during the reading.
 		state = m.node.GetProcessState()
@@ -66,7 +68,7 @@ func (m *meter) updateCounters(ctx context.Context) (isCurrent bool) {
 	for i := range current {
 		m.counters[i] += max(0, current[i]-m.lastCounters[i])
 	}
-	m.lastCounters, m.lastStartCount = current, state.StartCount
+	m.lastCounters, m.lastStartCount, m.term = current, state.StartCount, max(m.term, term)
 	return true
 }
 
@@ -89,7 +91,7 @@ func (m *meter) takeReadings(ctx context.Context) {
 			taken.storedBytes = m.node.MeasureStoredBytes()
 		}
 		m.mutex.Lock()
-		taken.Counters = m.counters
+		taken.Counters, taken.term = m.counters, m.term
 		m.readings[edge] = taken
 		m.mutex.Unlock()
 	}
@@ -151,6 +153,7 @@ func (m *meter) fillRecord(record *result.Node) {
 		}
 	}
 	record.Trace = m.trace
+	record.FirstTerm, record.LastTerm = m.readings[0].term, m.readings[w.Duration].term
 	record.Usage, _ = m.computeUsage(0, w.Duration)
 	record.Usage.MemoryMiB = float64(m.runPeakBytes) / bytesPerMiB
 	record.Usage.CommitRate = m.computeCommitRate(w.Duration/2, w.Duration)

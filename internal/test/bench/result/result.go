@@ -103,6 +103,9 @@ type Node struct {
 	Usage              Usage          `json:"usage"`
 	// Trace is nil if the node's program has none.
 	Trace *Trace `json:"trace,omitempty"`
+	// FirstTerm and LastTerm are the node's Raft terms at the start and the end of the run, or 0 if they are unknown.
+	FirstTerm uint32 `json:"first_term,omitempty"`
+	LastTerm  uint32 `json:"last_term,omitempty"`
 	// SiblingRoundTrip and PeerRoundTrip are those of the node's slowest links after the run.
 	SiblingRoundTrip time.Duration `json:"sibling_round_trip"`
 	PeerRoundTrip    time.Duration `json:"peer_round_trip"`

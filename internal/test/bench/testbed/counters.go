@@ -33,20 +33,20 @@ const (
 // Counters are totals since a node's process started.
 type Counters [counterCount]float64
 
-// ReadCounters reads the node's status and metrics.
-func (n *Node) ReadCounters(ctx context.Context) (counters Counters, err error) {
+// ReadCounters reads the node's status and metrics. term omits the upper half of the Raft term, which numbers restores.
+func (n *Node) ReadCounters(ctx context.Context) (counters Counters, term uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	metrics, err := Download(ctx, "http://"+n.metricsAddress+"/metrics")
 	if err != nil {
-		return counters, err
+		return counters, 0, err
 	}
 	if err := counters.addTraffic(metrics); err != nil {
-		return counters, err
+		return counters, 0, err
 	}
 	status, err := n.Service.GetStatus(ctx, &lacev1.GetStatusRequest{})
 	if err != nil {
-		return counters, err
+		return counters, 0, err
 	}
 	counters[CommittedBlocks] = float64(status.GetCounters()["committed_blocks"])
 	for organization, member := range n.trial.MemberIDs {
@@ -58,7 +58,7 @@ func (n *Node) ReadCounters(ctx context.Context) (counters Counters, err error) 
 			counters[EquivocatorBlocks] += blockCount
 		}
 	}
-	return counters, nil
+	return counters, uint32(status.GetCluster().GetTerm()), nil
 }
 
 func (c *Counters) addTraffic(metrics []byte) error {

@@ -69,6 +69,7 @@ func Merge(machines []*result.Machine) (*Report, error) {
 	for i := range parsed.Limits {
 		report.Limits = append(report.Limits, m.evaluateLimit(i))
 	}
+	report.Elections = m.countElections()
 	report.Figures = m.computeFigures()
 	report.Diagnosis = m.diagnose()
 	report.Stages = m.analyzeStages()

@@ -29,7 +29,9 @@ type Report struct {
 	SampleInterval uint64          `json:"sample_interval"`
 	Limits         []LimitOutcome  `json:"limits"`
 	*result.Findings
-	Checks    Checks                       `json:"checks"`
+	Checks Checks `json:"checks"`
+	// Elections holds the number of Raft terms that began during the run, by organization, where it is not 0.
+	Elections map[int]int                  `json:"elections"`
 	Figures   map[string]histogram.Summary `json:"figures"`
 	Clocks    *Clocks                      `json:"clocks,omitempty"`
 	Diagnosis Diagnosis                    `json:"diagnosis"`
@@ -123,6 +125,7 @@ func (r *Report) writeChecks(table io.Writer) {
 	)
 	fmt.Fprintf(table, "verified: %d receipts, %d contents, %d pointers, %d head hashes; final frontiers equal: %t\n",
 		checks.VerifiedReceipts, checks.VerifiedContents, checks.CheckedPointers, checks.ComparedHeads, checks.HasConverged)
+	writeElections(table, r.Elections)
 	if checks.Simulated > 0 {
 		fmt.Fprintf(table, "simulated: %d appends of members without processes\n", checks.Simulated)
 	}
