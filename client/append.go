@@ -19,12 +19,12 @@ import (
 // or the end of ctx, the record may or may not exist; set IdempotencyKey to repeat such a call safely.
 // If the key's record has been erased since, the error wraps a [*lacev1.ErasedKeyError].
 //
-// The client may read request until a successful return, and for a moment after a failed one.
+// The client may read request until the call returns.
 func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
 	if ctx.Err() != nil {
 		return nil, describeContextError(ctx, nil)
 	}
-	call := appendCall{retry: c.newRetrier()}
+	call := appendCall{retry: c.newRetrier(), isHedged: c.isHedging()}
 	call.start([]*lacev1.AppendRequest{request})
 	results, err := call.wait(ctx)
 	if err != nil {
@@ -45,21 +45,27 @@ func (c *Client) BatchAppend(
 	if ctx.Err() != nil {
 		return nil, describeContextError(ctx, nil)
 	}
-	return c.StartBatchAppend(request)(ctx)
+	return c.startBatchAppend(request, c.isHedging())(ctx)
 }
 
 // StartBatchAppend sends a batch and returns a function that completes it as BatchAppend does, so
 // that one goroutine can keep several batches in progress. Batches enter the chain in the order of
-// these calls, unless the client changes nodes meanwhile or an earlier batch has references.
+// these calls, unless the client changes nodes meanwhile or an earlier batch has references. So they are not hedged.
 func (c *Client) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
+) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
+	return c.startBatchAppend(request, false)
+}
+
+func (c *Client) startBatchAppend(
+	request *lacev1.BatchAppendRequest, isHedged bool,
 ) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
 	if len(request.GetRecords()) == 0 { // It asks for the head, which no stream returns.
 		return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
 			return c.LaceServiceClient.BatchAppend(ctx, &lacev1.BatchAppendRequest{})
 		}
 	}
-	call := &appendCall{retry: c.newRetrier()}
+	call := &appendCall{retry: c.newRetrier(), isHedged: isHedged}
 	call.start(request.GetRecords())
 	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
 		results, err := call.wait(ctx)
@@ -76,12 +82,11 @@ type appendCall struct {
 	records []*lacev1.AppendRequest
 	size    int
 	// refusal is set if no node would accept the records.
-	refusal error
-	isProbe bool
-	// The current attempt is the records from offset in part.
-	stream *appendStream
-	part   *batchPart
-	offset int
+	refusal           error
+	isProbe, isHedged bool
+	// attempt is the current one, and hedge its copy at another node, or nil.
+	attempt, hedge *appendAttempt
+	history        writeAttempts
 }
 
 func (a *appendCall) start(requests []*lacev1.AppendRequest) {
@@ -107,20 +112,18 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 	}
 }
 
-func (a *appendCall) send() {
-	a.stream = a.retry.client.getAppendStream(a.retry.node())
-	a.part, a.offset = a.stream.enqueue(a.records, a.size)
-}
+func (a *appendCall) send() { a.attempt = a.startAttempt(a.retry.index) }
 
 func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	if a.refusal != nil {
 		return nil, a.refusal
 	}
 	defer a.endProbe()
-	var attempts writeAttempts
+	attempts := &a.history
 	for {
 		results, err := a.awaitResults(ctx)
 		if err == nil {
+			a.retry.client.outage.recordSuccess()
 			attempts.qualifyResults(results)
 			return results, nil
 		}
@@ -140,17 +143,15 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 
 // awaitResults ends the current attempt. With a record's retryable error it returns the results too.
 func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, error) {
-	results, err := a.part.wait(ctx)
-	if err != nil {
-		a.stream.copyUnsent(a.part, a.offset, len(a.records))
-		return nil, err
+	if a.isHedged {
+		a.hedgeIfOverdue(ctx)
 	}
-	results = slices.Clip(results[a.offset:][:len(a.records)])
-	if err := findRetryableError(results); err != nil {
-		return results, err
+	if a.hedge != nil {
+		if results, isFinal := a.awaitHedged(ctx); isFinal {
+			return results, nil
+		}
 	}
-	a.retry.client.outage.recordSuccess()
-	return results, nil
+	return a.attempt.wait(ctx)
 }
 
 // awaitRetry passes the outageGate once each node has failed the call and the first again.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
@@ -92,12 +94,18 @@ func (b *batch) isLarge() bool {
 	return b.recordCount >= undelayedRecordCount || b.size >= undelayedBytes
 }
 
+// createRequest returns a message that holds the batch's encoding, and so none of the callers' memory. A call whose
+// hedge has won returns while this stream may still be sending.
 func (b *batch) createRequest() *lacev1.StreamAppendRequest {
 	records := make([]*lacev1.AppendRequest, 0, b.recordCount)
 	for _, part := range b.parts {
 		records = append(records, part.records...)
 	}
-	return &lacev1.StreamAppendRequest{BatchId: b.id, Records: records, IndependentCount: uint32(b.independentCount)}
+	request := &lacev1.StreamAppendRequest{BatchId: b.id, Records: records, IndependentCount: uint32(b.independentCount)}
+	encoding, _ := proto.Marshal(request) // It fails only for invalid strings, which appendCall.start refuses.
+	request.Reset()
+	request.ProtoReflect().SetUnknown(encoding)
+	return request
 }
 
 // deliver completes the parts from the record at firstIndex, and reports whether results covers whole, incomplete

@@ -26,8 +26,11 @@ type appendStream struct {
 	lastBatchID uint64
 	// overlappingCount is the number of batches that are sent and have had no response.
 	overlappingCount int
-	pacer            sendPacer
-	err              error
+	// unansweredBytes is the size of the batches that have had no response.
+	unansweredBytes int
+	pacer           sendPacer
+	timer           *responseTimer
+	err             error
 }
 
 // getAppendStream returns the node's stream, and opens one if there is none or it has failed.
@@ -37,6 +40,7 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 	if n.appends == nil || n.appends.hasFailed() {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
+		s.timer = &n.appendTimer
 		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
 		s.workers.Go(func() {
 			if err := c.waitUntilUnready(
@@ -52,15 +56,15 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 	return n.appends
 }
 
-// enqueue adds records, whose encoded size is size, to an unsent batch. It returns their part and
-// the offset of the first record in it.
-func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batchPart, int) {
+// enqueue adds records, whose encoded size is size, to an unsent batch. It returns their part, the offset
+// of the first record in it, and unansweredBytes.
+func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (_ *batchPart, offset, queuedBytes int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
 		failed := newBatchPart()
 		failed.complete(nil, s.err)
-		return failed, 0
+		return failed, 0, 0
 	}
 	var b *batch
 	if len(s.unsent) > 0 {
@@ -74,11 +78,12 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 		s.unanswered[b.id] = b
 	}
 	part, offset := b.add(records, size)
+	s.unansweredBytes += size
 	s.pacer.recordEnqueue(len(records), time.Now())
 	if isNew || b.isLarge() || !s.isOverlapping() && s.pacer.isComplete() {
 		s.wakeSender()
 	}
-	return part, offset
+	return part, offset, s.unansweredBytes
 }
 
 // copyUnsent replaces count records of part by copies if their batch still waits, which can outlast their call by far.
@@ -103,7 +108,7 @@ func (s *appendStream) wakeSender() {
 
 // takeUnsent returns the next batch if it is due. Otherwise delay is the time until it is, or 0
 // if there is no batch.
-func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
+func (s *appendStream) takeUnsent() (request *lacev1.StreamAppendRequest, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.unsent) == 0 {
@@ -118,7 +123,7 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 	s.overlappingCount++
 	s.unsent[0] = nil
 	s.unsent = s.unsent[1:]
-	return b, 0
+	return b.createRequest(), 0
 }
 
 // run opens the stream and delivers responses until it fails.
@@ -151,9 +156,9 @@ func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServic
 	timer := time.AfterFunc(minOverlapInterval, s.wakeSender)
 	defer timer.Stop()
 	for {
-		b, delay := s.takeUnsent()
-		if b != nil {
-			if err := stream.Send(b.createRequest()); err != nil {
+		request, delay := s.takeUnsent()
+		if request != nil {
+			if err := stream.Send(request); err != nil {
 				// After io.EOF, Receive reports the node's reason.
 				if !errors.Is(err, io.EOF) {
 					s.fail(err)
@@ -186,7 +191,9 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 	if !b.hasResponse {
 		b.hasResponse = true
 		s.overlappingCount--
+		s.unansweredBytes -= b.size
 		s.pacer.recordResponseTime(time.Since(b.sentAt))
+		s.timer.record(time.Since(b.sentAt))
 	}
 	if b.isAnswered() {
 		delete(s.unanswered, b.id)

@@ -4,8 +4,8 @@
 // organization's nodes and repeats it on another if that node is down, paused or not ready. Appends
 // get an idempotency key if they have none, so a repetition never creates a second block.
 // [Client.Watch] and [Client.FollowFrontier] resume their streams in the same way, and
-// [Client.ExportBundle] repeats its own. Reads of blocks and [Client.Watch] are hedged: they use
-// whichever node is first.
+// [Client.ExportBundle] repeats its own. Reads of blocks, [Client.Watch] and overdue appends are hedged:
+// they use whichever node is first.
 //
 // Errors are [*connect.Error] values; classify them with [connect.CodeOf].
 package client
@@ -43,7 +43,7 @@ type Options struct {
 	FirstNode int
 	// IgnoreLeaderHint keeps the client on its current node instead of moving to the Raft leader.
 	IgnoreLeaderHint bool
-	// DisableHedging sends each read and watch to one node at a time. That takes a third of the traffic
+	// DisableHedging sends each read, watch and append to one node at a time. That takes a third of the traffic
 	// for a watch, but a stall of that node then delays it. See journal/hedged-reads.md.
 	DisableHedging bool
 }

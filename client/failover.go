@@ -17,9 +17,10 @@ import (
 
 const (
 	// avoidDuration outlasts an election, during which followers still name a failed leader.
-	avoidDuration = 2 * time.Second
-	minBackoff    = 5 * time.Millisecond
-	maxBackoff    = 100 * time.Millisecond
+	avoidDuration    = 2 * time.Second
+	maxAvoidDuration = 32 * time.Second
+	minBackoff       = 5 * time.Millisecond
+	maxBackoff       = 100 * time.Millisecond
 	// maxReadBackoff ends the exponential backoff of a read that every node has refused.
 	maxReadBackoff = 500 * time.Millisecond
 	// maxConcurrentAttempts limits the unary calls of one procedure that are at the nodes, except those with a wait.

@@ -32,8 +32,12 @@ type node struct {
 	// isUntrusted is set if the node's latest failure was its certificate's.
 	isUntrusted atomic.Bool
 
+	appendTimer responseTimer
+
 	mutex   sync.Mutex
 	appends *appendStream
+	// slowDuration is the duration of the last avoidLonger.
+	slowDuration time.Duration
 }
 
 // newTransport returns an HTTP/2 transport with one connection, on which it sends a ping after pingDelay without data.
@@ -90,10 +94,25 @@ func (n *node) recordFailure(ctx context.Context, failure error) {
 
 func (n *node) avoid() { n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano()) }
 
+// avoidLonger doubles the time for which the node is avoided, unless it has served as long since the last time.
+func (n *node) avoidLonger() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := time.Now()
+	if n.isAvoided(now) {
+		return
+	}
+	if now.Sub(time.Unix(0, n.avoidUntil.Load())) > n.slowDuration {
+		n.slowDuration = 0
+	}
+	n.slowDuration = min(max(2*n.slowDuration, avoidDuration), maxAvoidDuration)
+	n.avoidUntil.Store(now.Add(n.slowDuration).UnixNano())
+}
+
 // isAvoided disregards an end that a step back of the wall clock has put far ahead.
 func (n *node) isAvoided(now time.Time) bool {
 	remaining := time.Duration(n.avoidUntil.Load() - now.UnixNano())
-	return remaining > 0 && remaining < 2*avoidDuration
+	return remaining > 0 && remaining < maxAvoidDuration+avoidDuration
 }
 
 func (n *node) close() {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -152,8 +154,10 @@ func TestAbandonedAppendNoLongerReadsItsRequest(t *testing.T) {
 		t.Fatalf("the error is %v, expected canceled", err)
 	}
 	copy(request.GetPayload(), "reused")
-	if payload := stream.unsent[0].createRequest().GetRecords()[0].GetPayload(); string(payload) != "original" {
-		t.Errorf("the queued payload is %q, expected the original", payload)
+	message := stream.unsent[0].createRequest()
+	copy(stream.unsent[0].parts[0].records[0].GetPayload(), "reused") // as after the return of a hedged call
+	if encoding, _ := proto.Marshal(message); !bytes.Contains(encoding, []byte("original")) {
+		t.Errorf("the message is %q, expected the original payload", encoding)
 	}
 }
 
