@@ -73,6 +73,17 @@ func (d *frameDecoder) fill(buffer []byte) error {
 	return err
 }
 
+// countPartialBytes returns the payload bytes that have arrived of incomplete frames.
+func (d *frameDecoder) countPartialBytes() (byteCount int) {
+	if d.payload != nil {
+		byteCount = d.filledBytes
+	}
+	for _, chunks := range d.partial {
+		byteCount += len(chunks) * maxChunkBytes
+	}
+	return byteCount
+}
+
 // readFrame returns the next complete frame, which the caller owns.
 func (d *frameDecoder) readFrame() (lane, []byte, error) {
 	for {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -24,6 +25,8 @@ type receiver struct {
 	// drainMutex guards decoder and the reading of the socket.
 	drainMutex sync.Mutex
 	decoder    frameDecoder
+	// partialBytes is decoder.countPartialBytes as of the last drain.
+	partialBytes atomic.Int64
 
 	mutex       sync.Mutex
 	queue       frameQueue
@@ -58,6 +61,9 @@ func (l *link) Receive() []byte {
 	r.queuedBytes -= len(frame) + frameOverheadBytes
 	return frame
 }
+
+// PartialBytes returns how much has arrived of the frames that are incomplete, in whole TLS records.
+func (l *link) PartialBytes() int { return int(l.receiver.partialBytes.Load()) }
 
 // SetPolled implements network.Poller. Lowering the threshold reports what is already queued.
 func (l *link) SetPolled(isPolled bool) {
@@ -96,6 +102,7 @@ func (l *link) drainSocket(handler network.Handler) (isFull bool, err error) {
 		frameLane, frame, err := l.receiver.decoder.readFrame()
 		switch {
 		case errors.Is(err, errDrained):
+			l.receiver.partialBytes.Store(int64(l.receiver.decoder.countPartialBytes()))
 			return false, nil
 		case err != nil:
 			return false, err

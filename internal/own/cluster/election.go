@@ -53,6 +53,8 @@ type election struct {
 	// leaderlessTermCount counts the terms with a vote of this node since the last that had a leader.
 	leaderlessTermCount int
 	hasResigned         bool
+	// isLeaderSuspected is set from suspectLeader until the node has a leader again.
+	isLeaderSuspected bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
 	unheardTicks int
 	// preferredRivals is set, by node index, for the siblings that take precedence over the current campaign.
@@ -100,10 +102,12 @@ func (e *election) admitVoteRequest(request *raftpb.Message) bool {
 	if !e.recovery.isComplete && candidate.IsBefore(e.recovery.getTarget()) {
 		return false
 	}
-	if e.silentTicks >= leaseTicks {
+	if e.silentTicks >= leaseTicks || e.isLeaderSuspected {
 		e.forgetLeader()
-		if candidate.IsBefore(e.Log.Last()) && e.consensus.role == raft.StateFollower {
-			e.startCampaign() // The candidate cannot get this node's vote.
+		// The candidate cannot get this node's vote, and has ignored an earlier request while it trusted the leader.
+		isIdle := e.consensus.role == raft.StateFollower || e.isLeaderSuspected && e.consensus.role == raft.StatePreCandidate
+		if candidate.IsBefore(e.Log.Last()) && isIdle {
+			e.startCampaign()
 		}
 	}
 	if e.consensus.role == raft.StatePreCandidate && candidate == e.Log.Last() {
@@ -197,9 +201,17 @@ func (e *election) handleLeaderLoss() {
 	})
 }
 
+// suspectLeader campaigns before the ordinary timeout. The other follower ignores that until it suspects the leader too.
+func (e *election) suspectLeader() {
+	e.Logger.Warn("the leader is silent", "leader_node", getNodeIndex(e.consensus.leader))
+	e.isLeaderSuspected = true
+	e.forgetLeader()
+	e.startCampaign()
+}
+
 func (e *election) handleLeaderChange(isNewTerm bool) {
 	if e.consensus.leader != raft.None {
-		e.silentTicks, e.leaderlessTermCount = 0, 0
+		e.silentTicks, e.leaderlessTermCount, e.isLeaderSuspected = 0, 0, false
 	} else if isNewTerm {
 		// Votes need an fsync. A campaign that starts before a slow one ends would discard its vote every time.
 		e.ticksUntilCampaign = leaseTicks<<min(e.leaderlessTermCount, maxElectionBackoff) + e.Random.IntN(leaseTicks)

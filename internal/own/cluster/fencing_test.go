@@ -13,6 +13,7 @@ import (
 // fakeLink has a certificate of generation 1, and knows of a renewed one of generation 2.
 type fakeLink struct{ network.Link }
 
+func (fakeLink) PartialBytes() int   { return 0 }
 func (fakeLink) Generation() uint64  { return 1 }
 func (fakeLink) Certificate() string { return "first" }
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -41,6 +42,10 @@ type connection struct {
 	hello        *clusterwire.Hello
 	refusedTicks int
 	finalization finalizationReports
+	// flushedAt and heardAt are the times of the last data that the link has taken and delivered.
+	flushedAt, heardAt time.Time
+	// partialBytes is the link's PartialBytes at the last tick.
+	partialBytes int
 	session
 }
 
@@ -234,7 +239,7 @@ func (n *Node) Flush() {
 			continue
 		}
 		n.progress.attach(peer)
-		peer.isFlushDue = false
+		peer.isFlushDue, peer.flushedAt = false, n.options.Executor.Now()
 		peer.hasBatchedEntries = false
 		queuedBytes, _ := peer.link.QueuedBytes()
 		if queuedBytes > clusterwire.MaxMessageBytes {
@@ -269,13 +274,13 @@ func (n *Node) receiveFrames(peer *sibling) error {
 			break
 		}
 		byteCount += len(frame)
+		n.monitor.recordData(peer)
 		messages, err := peer.incoming.Read(frame)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 		}
 		if len(messages) == 0 {
-			peer.send(&clusterwire.FrameReceipt{})
-			n.recordTransfer(peer)
+			n.acknowledgeTransfer(peer)
 		}
 		for _, message := range messages {
 			err := n.handleMessage(peer, message)
@@ -285,6 +290,29 @@ func (n *Node) receiveFrames(peer *sibling) error {
 		}
 	}
 	return nil
+}
+
+func (peer *sibling) isReceivingMessage() bool {
+	return peer.link != nil && (peer.incoming.IsContinued() || peer.link.PartialBytes() > 0)
+}
+
+// recordPartialFrames keeps a link from counting as silent while a frame takes longer than a tick to cross it.
+func (n *Node) recordPartialFrames() {
+	for _, peer := range n.siblings {
+		if peer.link == nil {
+			continue
+		}
+		previousBytes := peer.partialBytes
+		if peer.partialBytes = peer.link.PartialBytes(); peer.partialBytes > 0 && peer.partialBytes != previousBytes {
+			n.monitor.recordData(peer)
+			n.acknowledgeTransfer(peer)
+		}
+	}
+}
+
+func (n *Node) acknowledgeTransfer(peer *sibling) {
+	peer.send(&clusterwire.FrameReceipt{})
+	n.recordTransfer(peer)
 }
 
 // recordTransfer counts the progress of a large message, in either direction, as contact with the sibling.

@@ -11,6 +11,7 @@
 //	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
 //	stopping.go    a planned stop waits until the node can start again
 //	election.go    the timers are ours, and a closed link starts an election at once
+//	leader_monitor.go  a leader that is unusually silent is replaced early
 //	validation.go  input is checked, because the library trusts it
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
 //	progress.go    a follower commits what it and the leader have both synced
@@ -138,6 +139,7 @@ type Node struct {
 	stopping  *stopping
 	recovery  *recovery
 	election  *election
+	monitor   *leaderMonitor
 	progress  *progressExchange
 	lag       *lagMonitor
 	barriers  *barriers
@@ -178,6 +180,9 @@ func Open(options Options) (*Node, error) {
 		record:    n.record,
 	}
 	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
+	n.monitor = &leaderMonitor{
+		Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election, isLeader: n.IsLeader,
+	}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.barriers = &barriers{
@@ -388,7 +393,9 @@ func (n *Node) Tick() {
 		return
 	}
 	n.fence.announce()
+	n.recordPartialFrames()
 	n.election.tick()
+	n.monitor.tick()
 	n.pairing.tick()
 	n.stopping.tick()
 	n.batcher.tick(n.consensus.listResponsiveFollowers())
@@ -635,12 +642,16 @@ func (n *Node) exclude(reason string) {
 
 func (n *Node) handleLeaderChange(isNewTerm bool) {
 	n.election.handleLeaderChange(isNewTerm)
+	n.monitor.handleLeaderChange(isNewTerm)
 	if n.consensus.leader != raft.None {
 		n.leaderChangeCount++
 		n.options.Logger.Info("the own chain has a leader", "leader_node", n.LeaderIndex(), "term", n.Term())
 	}
 	for _, peer := range n.siblings {
 		peer.follower = followerState{}
+		if n.consensus.isLeader() { // A follower repeats its proposals once it has applied the term's first entry.
+			peer.follower.awaitedIndex = n.consensus.termStartIndex
+		}
 	}
 	n.progress.announcedIndex = 0
 	n.batcher.reset()

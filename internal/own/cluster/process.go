@@ -65,6 +65,8 @@ type memory struct {
 // certifiedLink is a link of the cluster channel.
 type certifiedLink interface {
 	network.Link
+	// PartialBytes returns how much has arrived of the frames that are incomplete.
+	PartialBytes() int
 	// Generation orders the certificates of the peer's node index. It is the
 	// start of the certificate's validity, in nanoseconds since 1970.
 	Generation() uint64

@@ -60,6 +60,9 @@ type FrameReader struct {
 	continued []byte
 }
 
+// IsContinued reports that the frames so far end within a message.
+func (r *FrameReader) IsContinued() bool { return len(r.continued) > 0 }
+
 // Read returns the messages that a non-empty frame completes, or none if any of them is malformed.
 func (r *FrameReader) Read(frame []byte) (messages []Message, err error) {
 	marker, data := frame[0], frame[1:]

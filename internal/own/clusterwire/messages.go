@@ -86,7 +86,8 @@ type Finalization struct{ Version, DurableVersion protocol.Version }
 // SilenceNotice tells a follower that its leader has had no response from it for too long.
 type SilenceNotice struct{}
 
-// FrameReceipt answers a frame that ends no message, since the heartbeats behind a large message cannot be answered.
+// FrameReceipt answers data that ends no message, since the heartbeats behind a large message cannot be answered. It is
+// also the leader's keepalive.
 type FrameReceipt struct{}
 
 // PairingOffer reports that the sender has lost the third node.

@@ -66,6 +66,20 @@ func (l *link) QueuedBytes() (live, bulk int) {
 	return l.remote.incoming[liveLane].queuedBytes, l.remote.incoming[bulkLane].queuedBytes
 }
 
+// PartialBytes returns how much has arrived of the next frame of each lane.
+func (l *link) PartialBytes() (byteCount int) {
+	if l.remote.isClosed || l.network.isBlocked(l.Peer(), l.host.peer) {
+		return 0
+	}
+	for laneIndex := range l.incoming {
+		if inTransit := l.incoming[laneIndex].inTransit; len(inTransit) > 0 && l.network.options.BytesPerSecond > 0 {
+			remaining := max(inTransit[0].arrivesAt-l.network.scheduler.Elapsed(), 0)
+			byteCount += max(len(inTransit[0].frame)-int(remaining.Seconds()*float64(l.network.options.BytesPerSecond)), 0)
+		}
+	}
+	return byteCount
+}
+
 func (l *link) Receive() []byte {
 	if len(l.receiveQueue) == 0 {
 		return nil
