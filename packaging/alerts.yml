@@ -220,6 +220,14 @@ groups:
           summary: "The archive of {{ $labels.instance }} hangs, is full or is not mounted."
           action: Run lace status for the cause. Old blocks may be unreadable, and new ones fill the local disk.
 
+      - alert: LaceIncompatibleRelease
+        expr: increase(lace_version_mismatches_total[5m]) > 0 or increase(lace_unreadable_messages_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} shares no protocol version with a neighbor, or gets data that it cannot read."
+          action: Run lace status and read the log for the cause. Whoever runs the earlier release must upgrade.
+
       - alert: LaceStorageFailure
         expr: increase(lace_storage_failures_total[10m]) > 0
         labels: { severity: critical }

@@ -125,6 +125,16 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: only lasting version mismatches fire
+    interval: 1m
+    input_series:
+      - { series: 'lace_version_mismatches_total{job="lace",instance="a"}', values: 0+60x15 }
+      - { series: 'lace_version_mismatches_total{job="lace",instance="b"}', values: 0 1x14 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceIncompatibleRelease",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: a revoked governor is critical until its key is removed
     interval: 1m
     input_series:

@@ -23,6 +23,9 @@ func (r *Roster) CheckSubmission(update []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkActivation(update[0]); err != nil {
+		return err
+	}
 	if moved := amendment.UpdateEndpoints; moved != nil && !merged.hasEndpoints(moved) {
 		return fmt.Errorf("update %s would be without effect, since a later one or a new root key has replaced it; "+
 			"propose it again from the current roster", amendment.Hash())

@@ -36,6 +36,11 @@ func (f *runFlags) addSetupFlags(command *cobra.Command) {
 	flags, settings, testbed := command.Flags(), &f.options.Run.Settings, &f.options.Testbed
 	settings.RateScale, settings.TimeScale = 1, 1
 	flags.StringVar(&testbed.LacePath, "lace", "", laceFlagUsage)
+	flags.StringVar(&testbed.Previous.Path, "previous-lace", "",
+		"`path` of the lace binary on which the nodes of upgrade faults and of --previous-organizations start")
+	flags.Func("previous-organizations", "`selector` of further organizations that start on --previous-lace",
+		func(text string) error { return testbed.Previous.Organizations.UnmarshalText([]byte(text)) })
+	flags.IntSliceVar(&testbed.Previous.NodeIndexes, "previous-nodes", nil, "limit --previous-organizations to these `indexes`")
 	flags.StringVar(&testbed.TestNodePath, "test-node", "",
 		"`path` of the lacebench built with --lace, for nodes that lose power or are dishonest")
 	flags.StringArrayVar(

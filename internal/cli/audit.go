@@ -92,9 +92,7 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 						isDamagePrinted[line] = true
 						return wasPrinted
 					}
-					// A node of an earlier release ignores the IDs of a request.
-					return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] }) ||
-						!slices.ContainsFunc(entry.GetIds(), func(named string) bool { return slices.Contains(chunk, named) })
+					return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] })
 				}
 				request := &lacev1.ListAccessLogRequest{Ids: chunk}
 				firstErr = cmp.Or(firstErr, env.printAccessLogs(command.Context(), api, request, isOmitted, endpointErrors))

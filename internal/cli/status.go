@@ -72,6 +72,7 @@ if the nodes are not all ready and caught up in time.`,
 		}
 		return errors.Join(err, env.printResult(status, func(w io.Writer) {
 			status.writeNodes(w)
+			status.writeUpgrade(w)
 			status.writeDownLinks(w)
 			status.writeMembers(w, *showsMembers)
 			status.writeVoidAmendments(w)

@@ -93,18 +93,19 @@ func (c *clusterStatus) writeNodes(w io.Writer) {
 	first := c.findFirstResponse()
 	fmt.Fprintf(w, "%s (%s) in network %.16s: %d members, %d convicted\n\n",
 		first.GetMemberName(), first.GetMember(), first.GetNetworkId(), first.GetMemberCount(), first.GetEvidenceCount())
-	fmt.Fprintln(w, "NODE\tROLE\tOWN BLOCKS\tALL BLOCKS\tLINKS\tLAG\tSTATE")
+	fmt.Fprintln(w, "NODE\tROLE\tVERSION\tOWN BLOCKS\tALL BLOCKS\tLINKS\tLAG\tSTATE")
 	for _, node := range c.Nodes {
 		status := node.getResponse()
 		if status == nil {
-			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
+			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
 			continue
 		}
 		fmt.Fprintf(
 			w,
-			"%d\t%s\t%d\t%d\t%d of %d\t%s\t%s\n",
+			"%d\t%s\t%d\t%d\t%d\t%d of %d\t%s\t%s\n",
 			node.NodeIndex,
 			status.GetCluster().GetRole(),
+			getProtocolVersion(status),
 			status.GetCluster().GetCommittedSequence(),
 			status.GetBlockCount(),
 			len(status.GetLinks()),
@@ -116,7 +117,7 @@ func (c *clusterStatus) writeNodes(w io.Writer) {
 }
 
 func (c *clusterStatus) writeLinks(w io.Writer) {
-	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
+	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tVERSION\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
 	for _, node := range c.Nodes {
 		for _, link := range node.getResponse().GetLinks() {
 			isExact := node.getResponse().GetStaleReason() == "" && node.getResponse().GetStallReason() == ""
@@ -126,7 +127,8 @@ func (c *clusterStatus) writeLinks(w io.Writer) {
 			} else if link.GetStandby() {
 				kind = "standby"
 			}
-			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%s\t%s\t%d\n", node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind,
+			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%d\t%s\t%s\t%d\n",
+				node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind, getProtocolVersion(link),
 				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), lag, link.GetSubscriptionCount())
 		}
 	}

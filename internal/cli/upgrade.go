@@ -3,12 +3,16 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/base/protocol"
 )
 
 func newFinalizeUpgradeCommand(env *environment) *cobra.Command {
@@ -31,5 +35,33 @@ Other organizations are not affected.`,
 				fmt.Fprintf(w, "all three nodes have finalized protocol version %d\n", version)
 			})
 		}),
+	}
+}
+
+// getProtocolVersion returns the version in a node's or a link's status. The release of protocol.V4 reports none.
+func getProtocolVersion(status interface{ GetProtocolVersion() uint32 }) uint32 {
+	return max(status.GetProtocolVersion(), uint32(protocol.V4))
+}
+
+// writeUpgrade says what remains of an upgrade, in the organization and at its peers.
+func (c *clusterStatus) writeUpgrade(w io.Writer) {
+	var highest, finalized uint32
+	laggingPeers := map[string]bool{}
+	for _, node := range c.Nodes {
+		status := node.getResponse()
+		highest, finalized = max(highest, status.GetProtocolVersion()), max(finalized, status.GetFinalizedVersion())
+		for _, link := range status.GetLinks() {
+			if link.GetMember() != status.GetMember() && link.GetProtocolVersion() < status.GetProtocolVersion() {
+				laggingPeers[link.GetMemberName()] = true
+			}
+		}
+	}
+	if finalized < highest {
+		fmt.Fprintf(w, "\nVersion %d is not finalized. Once all three nodes run it for good, run lace finalize-upgrade.\n",
+			highest)
+	}
+	if len(laggingPeers) > 0 {
+		names := strings.Join(slices.Sorted(maps.Keys(laggingPeers)), ", ")
+		fmt.Fprintf(w, "\nPeers with a node below version %d: %s\n", highest, names)
 	}
 }

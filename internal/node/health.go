@@ -107,6 +107,9 @@ func (n *node) checkReadiness() []check {
 		{"signing", signingErr},
 		decisionsCheck,
 	}
+	if err := opened.Replica.Roster().CheckFormat(); err != nil {
+		checks = append(checks, check{"format", err})
+	}
 	// Open links outlast the certificate's replacement, so it only explains another failure.
 	if hasFailure(checks) {
 		checks = append(checks, check{"mesh_certificate", opened.checkMeshCertificate()})
@@ -128,6 +131,8 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 		status.Problems = append(status.Problems, "the last reload failed, so the earlier credentials stay in use: "+
 			strings.ReplaceAll((*failure).Error(), "\n", "; "))
 	}
+	status.FinalizedVersion = i.Finalized.Get()
+	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
 	if i.node.space.budget.IsLow() {
 		status.Problems = append(status.Problems,
 			"the disk is full: the node stores no blocks of other members, and appends need two nodes with space")

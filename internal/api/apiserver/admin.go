@@ -21,6 +21,9 @@ func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
+	if err := checkActivatedFormat(request.GetUpdate()); err != nil {
+		return nil, err
+	}
 	if err := s.awaitSiblingUpdates(ctx); err != nil {
 		return nil, err
 	}

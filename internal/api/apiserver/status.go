@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -22,6 +23,8 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		MemberName: current.getName(s.Self.Member),
 		NodeIndex:  uint32(s.Self.NodeIndex),
 		Version:    buildinfo.Version(),
+
+		ProtocolVersion: uint32(protocol.Current),
 		Cluster: &lacev1.ClusterStatus{
 			Role: string(own.Role), Paired: own.IsPaired, Term: own.Term,
 			CommittedSequence: own.Head.Sequence, ExposedSequence: s.view.Head(s.Self.Member).Sequence,
@@ -67,6 +70,7 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 			MemberName:        current.getName(link.Peer.Member),
 			NodeIndex:         uint32(link.Peer.NodeIndex),
 			Standby:           link.IsStandby,
+			ProtocolVersion:   uint32(link.Version),
 			RoundTrip:         durationpb.New(link.RoundTrip),
 			LagBlocks:         link.LagBlocks,
 			SubscriptionCount: uint32(link.SubscriptionCount),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -24,8 +25,9 @@ type HostStatus struct {
 	// Neighbors are the nodes that this node should have a link to.
 	Neighbors []network.Peer
 	// BarredReason is why the organization is convicted or revoked, or empty.
-	BarredReason string
-	RetiredKeys  []*lacev1.RetiredKey
+	BarredReason     string
+	RetiredKeys      []*lacev1.RetiredKey
+	FinalizedVersion protocol.Version
 }
 
 func convertOptionalTime(instant time.Time) *timestamppb.Timestamp {
@@ -45,6 +47,11 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 		response.Ready = false
 		host.Problems = append(host.Problems, "cannot sign: "+host.SigningKeyError.Error())
 	}
+	if err := s.Replica.Roster().CheckFormat(); err != nil {
+		response.Ready = false
+		host.Problems = append(host.Problems, err.Error())
+	}
+	response.FinalizedVersion = uint32(host.FinalizedVersion)
 	for _, problem := range host.Problems {
 		// A problem can name a file.
 		response.Problems = append(response.Problems, strings.ToValidUTF8(problem, "\uFFFD"))

@@ -8,8 +8,10 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/roster"
 )
 
 func (s *adminService) FinalizeUpgrade(
@@ -25,4 +27,19 @@ func (s *adminService) FinalizeUpgrade(
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	return &lacev1.FinalizeUpgradeResponse{FinalizedVersion: uint32(protocol.Current)}, err
+}
+
+// checkActivatedFormat refuses an activation that would leave this node, and every node of its release, not ready.
+// No amendment lowers the format again.
+func checkActivatedFormat(update []byte) error {
+	amendment, err := roster.DecodeUpdate(update)
+	if err != nil {
+		return newInvalidArgument("update: %v", err)
+	}
+	if activation := amendment.ActivateFormat; activation != nil && activation.Version > block.FormatVersion {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"the update activates format %d, and this node reads only up to format %d; upgrade all members first",
+			activation.Version, block.FormatVersion)
+	}
+	return nil
 }

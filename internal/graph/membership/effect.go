@@ -22,6 +22,9 @@ func (r *Registry) publishState(next *State) {
 	}
 	r.pinErr.Store(&pinErr)
 	r.durable.Store(next)
+	if err := next.Roster.CheckFormat(); err != nil && (previous == nil || previous.Roster.CheckFormat() == nil) {
+		logger.Error("the node is not ready", "error", err)
+	}
 	if next.Roster.HasLegacyAuthority() && (previous == nil || !previous.Roster.HasLegacyAuthority()) {
 		logger.Warn("a governor key that an earlier release has removed still has weight; " +
 			"the governors should pass change-governors")

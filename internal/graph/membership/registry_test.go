@@ -265,3 +265,12 @@ func TestDocumentLinkClosesIfItsRequestsStayUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestUpdateOfAnUnknownVersionIsCountedAndNotHeldAgainstItsSender(t *testing.T) {
+	registry, _ := openRegistry(t)
+	update := revokeMember(consortium.Roster, 4)
+	update[0] = 200
+	if err := registry.NewExchange(nil).Handle(makeDocument(update)); err != nil || registry.CountUnreadable() != 1 {
+		t.Errorf("the update gives error %v and count %d, expected none and 1", err, registry.CountUnreadable())
+	}
+}

@@ -19,6 +19,9 @@ func (r *Replica) DescribeBar(member block.MemberID) string {
 	return r.registry.State().DescribeBar(member)
 }
 
+// CountUnreadable returns how many ranges and documents the replica has dropped for their unknown version.
+func (r *Replica) CountUnreadable() uint64 { return r.registry.CountUnreadable() }
+
 // CountLostAmendments returns how often an amendment has lost its effect since the replica was opened.
 func (r *Replica) CountLostAmendments() uint64 { return r.registry.CountLostAmendments() }
 

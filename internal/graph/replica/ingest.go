@@ -107,6 +107,7 @@ func (in *ingester) stageRange(sender *connection, signed block.Range, now time.
 	}
 	hashed, err := block.HashRange(signed)
 	if membership.IsUndecidable(err) {
+		in.registry.RecordUnreadable(err)
 		return nil
 	} else if err != nil {
 		return err

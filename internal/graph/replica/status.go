@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -36,6 +37,7 @@ type Counters struct {
 // LinkStatus describes one open link.
 type LinkStatus struct {
 	Peer      network.Peer
+	Version   protocol.Version
 	IsStandby bool
 	RoundTrip time.Duration
 	// LagBlocks is how many blocks the peer advertises that this node lacks.
@@ -154,6 +156,7 @@ func (r *Replica) describeLinks() []LinkStatus {
 		subscriptionCount := open.neighbor.CountSubscriptions()
 		links[index] = LinkStatus{
 			Peer:              open.link.Peer(),
+			Version:           open.link.Version(),
 			IsStandby:         open.link.IsStandby(),
 			RoundTrip:         open.link.RoundTrip(),
 			LagBlocks:         open.neighbor.Lead(),

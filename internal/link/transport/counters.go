@@ -18,6 +18,9 @@ type Counters struct {
 	External Traffic
 	// FailedHandshakes counts TCP connections, in either direction, that did not become links.
 	FailedHandshakes atomic.Uint64
+	// VersionMismatches counts those that found no shared protocol version.
+	VersionMismatches atomic.Uint64
+	lastMismatch      atomic.Pointer[versionMismatch]
 }
 
 func (t *Transport) selectTraffic(key endpoint) *Traffic {

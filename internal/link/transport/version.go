@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/salvora/blocklace/internal/base/protocol"
 )
@@ -37,20 +39,41 @@ func parseName(name string) (Channel, protocol.Version) {
 	return Channel(name), protocol.V4
 }
 
-// explainVersionMismatch adds the cause to the error of a TLS handshake that found no common ALPN name.
+// versionMismatch is a handshake that has found no common ALPN name.
+type versionMismatch struct {
+	cause string
+	at    time.Time
+}
+
+// GetVersionMismatch describes a recent handshake that has found no shared version, or returns "".
+func (c *Counters) GetVersionMismatch() string {
+	const maxAge = 10 * maxBackoff
+	if last := c.lastMismatch.Load(); last != nil && time.Since(last.at) < maxAge {
+		return last.cause
+	}
+	return ""
+}
+
+// explainVersionMismatch records a TLS handshake that found no common ALPN name, and adds the cause to its error.
 func (h *handshake) explainVersionMismatch(err error) error {
 	isServed := func(name string) bool {
 		channel, _ := parseName(name)
 		return slices.Contains(listedChannels, channel)
 	}
-	offered := h.offeredProtocols
-	if len(offered) > 0 && strings.HasPrefix(offered[0], "lace-") && !slices.ContainsFunc(offered, isServed) {
-		return fmt.Errorf("the other node speaks %.40q, and this one %q: %s", offered[0], Mesh.listNames(), upgradeAdvice)
-	}
+	var cause string
+	switch offered := h.offeredProtocols; {
+	case len(offered) > 0 && strings.HasPrefix(offered[0], "lace-") && !slices.ContainsFunc(offered, isServed):
+		cause = fmt.Sprintf("the node at %s speaks %.40q, and this one %q",
+			getRemoteHost(h.tls), offered[0], Mesh.listNames())
 	// Package tls does not export the type of a received alert.
-	if h.dialed != nil && strings.Contains(err.Error(), "no application protocol") {
-		return fmt.Errorf("the other node does not serve %q at this address (%w): %s",
-			h.dialed.channel.listNames(), err, upgradeAdvice)
+	case h.dialed != nil && strings.Contains(err.Error(), "no application protocol"):
+		cause = fmt.Sprintf("node %s does not serve %q", h.dialed.peer, h.dialed.channel.listNames())
+	default:
+		return err
 	}
-	return err
+	cause += ": " + upgradeAdvice
+	counters := h.transport.options.Counters
+	counters.VersionMismatches.Add(1)
+	counters.lastMismatch.Store(&versionMismatch{cause, time.Now()})
+	return errors.New(cause)
 }

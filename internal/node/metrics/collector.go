@@ -26,6 +26,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.collectGraph(&snapshot)
 	out.collectStanding(&snapshot)
+	out.collectVersions(&snapshot)
 	out.collectOwnChain(snapshot.Core.Sequencer.Status())
 }
 

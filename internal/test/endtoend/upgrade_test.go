@@ -135,6 +135,7 @@ func checkUpgrade(t *testing.T, release, mismatchMessage string) {
 	organizations[0].upgrade()
 	organizations[0].waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "no later own block")
 	waitForLog(t, "links only with the one before and the one after it", organizations[0])
+	organizations[0].waitForStatusLine(`^0 .*PROBLEM: no shared protocol version: `)
 	waitForLog(t, mismatchMessage, organizations[1:]...)
 	waitForProgress(loads[1:]...)
 

@@ -8,7 +8,7 @@
  * @typedef {{id: string, name: string, role: string, revoked_after: string, convicted: boolean}} Member
  * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
  * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
- *   lag_blocks: string, subscription_count: number}} Link
+ *   lag_blocks: string, subscription_count: number, protocol_version: number}} Link
  * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string,
  *   paired: boolean, pending_repairs: string}} Cluster
  * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
@@ -24,7 +24,7 @@
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
  *   evidence_count: number, links: Link[], catch_up?: CatchUp, problems: string[], stale_reason: string,
  *   stall_reason: string, barred_reason: string, damaged_range_count: string, void_amendments: string[],
- *   retired_keys: {key: string, removable: boolean}[],
+ *   retired_keys: {key: string, removable: boolean}[], protocol_version: number, finalized_version: number,
  *   peers_lost_at?: string, down_links: DownLink[], members: MemberStatus[]}} Status
  */
 

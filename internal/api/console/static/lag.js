@@ -90,6 +90,9 @@ export function listNotices(status) {
   if (repairCount > 0) {
     warnings.push(`Repairing ${formatCount(repairCount, "corrupted region")}`);
   }
+  if (status.finalized_version < status.protocol_version) {
+    warnings.push(`The upgrade to version ${status.protocol_version} is not finalized`);
+  }
   for (const { key } of status.retired_keys.filter(({ removable }) => removable)) {
     warnings.push(`Remove the retired signing key ${key.slice(0, 16)}`);
   }

@@ -197,6 +197,7 @@ export function renderPeers(status) {
     "–",
     "–",
     "–",
+    "–",
   ]);
   const openRows = getPeerLinks(status)
     .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
@@ -207,6 +208,7 @@ export function renderPeers(status) {
       formatRoundTrip(link.round_trip),
       formatLinkLag(status, link),
       formatNumber(link.subscription_count),
+      formatNumber(link.protocol_version),
     ]);
   const rows = [...downRows, ...openRows];
   const columns = {
@@ -216,6 +218,7 @@ export function renderPeers(status) {
     RTT: "number",
     Ahead: "number",
     Creators: "number minor",
+    Version: "number minor",
   };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("This node has no peers.");
   updateChildren(getElement("peers"), [content]);
@@ -226,19 +229,22 @@ export function renderCluster(status) {
   const { role = "unknown", leader_index, term, committed_sequence } = status.cluster ?? {};
   const rows = NODE_INDEXES.map((index) => {
     if (index === status.node_index) {
-      return [`node ${index} (this)`, createBadge(role, leader_index === undefined ? "warning" : "good"), "–", "–"];
+      const ownState = createBadge(role, leader_index === undefined ? "warning" : "good");
+      return [`node ${index} (this)`, ownState, "–", "–", formatNumber(status.protocol_version)];
     }
     const link = status.links.find(({ member, node_index }) => member === status.member && node_index === index);
     if (!link) {
       const down = status.down_links.find(({ member, node_index }) => member === status.member && node_index === index);
-      return [`node ${index}`, down ? createDownBadge(down.since) : createBadge("unreachable", "bad"), "–", "–"];
+      return [`node ${index}`, down ? createDownBadge(down.since) : createBadge("unreachable", "bad"), "–", "–", "–"];
     }
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
-    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatLinkLag(status, link)];
+    const version = formatNumber(link.protocol_version);
+    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatLinkLag(status, link), version];
   });
   const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}${status.cluster?.paired ? ", paired" : ""}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
-  updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Ahead: "number" }, rows)]);
+  const columns = { Node: "", State: "", RTT: "number", Ahead: "number", Version: "number minor" };
+  updateChildren(getElement("cluster"), [createTable(columns, rows)]);
 }
 
 /** @param {Evidence[] | undefined} evidence undefined if the node cannot list it */

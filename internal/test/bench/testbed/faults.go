@@ -137,6 +137,8 @@ func (b *Testbed) startFault(ctx context.Context, n *Node, faultIndex int) (end 
 			cancel()
 			return nil
 		}, nil
+	case workload.Upgrade:
+		return n.endOutage, n.beginUpgrade(b.options.LacePath)
 	case workload.PowerLoss:
 		return n.endOutage, n.cutPower()
 	case workload.Partition, workload.Degrade:

@@ -35,6 +35,8 @@ type Node struct {
 
 	mutex   sync.Mutex
 	process *process.Process
+	// plannedExit is the process that an upgrade has asked to stop.
+	plannedExit *process.Process
 	// startCount counts the starts, and pastCPUTime sums over the processes that have exited.
 	startCount  int
 	pastCPUTime time.Duration
@@ -57,7 +59,7 @@ func (n *Node) startLocked() error {
 		<-started.Exited()
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		if n.process == started {
+		if n.process == started && n.plannedExit != started {
 			n.trial.Findings.AddViolation(
 				"node %v exited by itself at %s with %s: %s",
 				n.ID,

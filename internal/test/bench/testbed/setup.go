@@ -208,8 +208,12 @@ func (b *Testbed) buildArguments(id workload.NodeID, configPath string) ([]strin
 	if !b.trial.Workload.IsHonest(id.Organization) {
 		testFlags = append(testFlags, "--plan", b.getPath(setupName, planName))
 	}
-	if testFlags == nil {
-		return []string{b.options.LacePath, "node", "--config", configPath}, nil
+	program, err := b.selectProgram(id)
+	if testFlags == nil || err != nil {
+		return []string{program, "node", "--config", configPath}, err
+	}
+	if program != b.options.LacePath {
+		return nil, fmt.Errorf("node %v loses power or is dishonest, so it cannot start on --previous-lace", id)
 	}
 	if b.options.TestNodePath == "" {
 		return nil, fmt.Errorf("organization %d loses power or is dishonest, which %s cannot do; "+

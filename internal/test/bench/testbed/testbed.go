@@ -51,6 +51,7 @@ type Options struct {
 	AbridgesLogs bool
 	// LacePath is the lace binary; empty means to find or build it.
 	LacePath string
+	Previous PreviousRelease
 	// TestNodePath is the lacebench binary that runs the nodes which lose power or are dishonest.
 	TestNodePath string
 	// SkipsInspection leaves the traffic between organizations encrypted.

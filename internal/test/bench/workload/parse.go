@@ -186,6 +186,7 @@ var actionFields = map[Action]fieldSet{
 	Wipe:        {optional: "nodes"},
 	Rollback:    {required: "age_s", optional: "nodes"},
 	Corrupt:     {required: "count", optional: "nodes"},
+	Upgrade:     {optional: "nodes"},
 	Partition:   {optional: "nodes others"},
 	Degrade:     {optional: "nodes delay_ms mbit_s"},
 	Throttle:    {required: "share", optional: "nodes"},

@@ -149,6 +149,7 @@ const (
 	Wipe        Action = "wipe"
 	Rollback    Action = "rollback"
 	Corrupt     Action = "corrupt"
+	Upgrade     Action = "upgrade"
 	Partition   Action = "partition"
 	Degrade     Action = "degrade"
 	Throttle    Action = "throttle"

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/internal/graph/replica"
+)
+
+// listVersionProblems names the neighbors with which the node cannot work because of their release.
+func (i *instance) listVersionProblems(links []replica.LinkStatus) (problems []string) {
+	// The report is not authenticated, so it only explains a missing link.
+	if cause := i.node.traffic.GetVersionMismatch(); cause != "" && len(links) < len(*i.neighbors.Load()) {
+		problems = append(problems, "no shared protocol version: "+cause)
+	}
+	self, finalized := i.node.setup.Load().Self, i.Finalized.Get()
+	for _, link := range links {
+		if link.Peer.Member == self.Member && link.Version < finalized {
+			problems = append(problems, fmt.Sprintf("node %d has protocol version %d, below the finalized version %d; upgrade it",
+				link.Peer.NodeIndex, link.Version, finalized))
+		}
+	}
+	return problems
+}
