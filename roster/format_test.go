@@ -13,7 +13,11 @@ func TestUpdateOfALaterFormatWaitsForItsActivation(t *testing.T) {
 	activation := network.Amend(network.Roster, roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}})
 	activated, member := applyAll(network.Roster, activation), network.Members[0]
 	if network.Roster.CheckFormat() != nil || activated.CheckFormat() == nil {
-		t.Errorf("CheckFormat returns %v at format 1 and %v at format 2", network.Roster.CheckFormat(), activated.CheckFormat())
+		t.Errorf(
+			"CheckFormat returns %v at format 1 and %v at format 2",
+			network.Roster.CheckFormat(),
+			activated.CheckFormat(),
+		)
 	}
 	update := moveMember(network.Roster, member.ID, member.RootKey, "moved")
 	roster.SetPlainUpdateFormat(t, 2)

@@ -40,7 +40,12 @@ func (f *runFlags) addSetupFlags(command *cobra.Command) {
 		"`path` of the lace binary on which the nodes of upgrade faults and of --previous-organizations start")
 	flags.Func("previous-organizations", "`selector` of further organizations that start on --previous-lace",
 		func(text string) error { return testbed.Previous.Organizations.UnmarshalText([]byte(text)) })
-	flags.IntSliceVar(&testbed.Previous.NodeIndexes, "previous-nodes", nil, "limit --previous-organizations to these `indexes`")
+	flags.IntSliceVar(
+		&testbed.Previous.NodeIndexes,
+		"previous-nodes",
+		nil,
+		"limit --previous-organizations to these `indexes`",
+	)
 	flags.StringVar(&testbed.TestNodePath, "test-node", "",
 		"`path` of the lacebench built with --lace, for nodes that lose power or are dishonest")
 	flags.StringArrayVar(

@@ -18,7 +18,18 @@ func TestUpgradeFaultReplacesThePreviousProgram(t *testing.T) {
 	}
 	path := writeWorkload(t, 2, "", `"limits": [`+completionLimits+`],
 	 "faults": [{"at_s": 1, "duration_s": 0.2, "action": "upgrade", "organizations": "0", "nodes": [1]}]`)
-	runForReport(t, 0, "run", path, "--previous-lace", previous, "--previous-organizations", "1", "--previous-nodes", "0,2")
+	runForReport(
+		t,
+		0,
+		"run",
+		path,
+		"--previous-lace",
+		previous,
+		"--previous-organizations",
+		"1",
+		"--previous-nodes",
+		"0,2",
+	)
 	if starts, err := os.ReadFile(startsPath); err != nil || strings.Count(string(starts), "\n") != 3 {
 		t.Errorf("the previous program has run as %q with error %v, expected once for each of 3 nodes", starts, err)
 	}

@@ -15,8 +15,11 @@ func (i *instance) listVersionProblems(links []replica.LinkStatus) (problems []s
 	self, finalized := i.node.setup.Load().Self, i.Finalized.Get()
 	for _, link := range links {
 		if link.Peer.Member == self.Member && link.Version < finalized {
-			problems = append(problems, fmt.Sprintf("node %d has protocol version %d, below the finalized version %d; upgrade it",
-				link.Peer.NodeIndex, link.Version, finalized))
+			problems = append(
+				problems,
+				fmt.Sprintf("node %d has protocol version %d, below the finalized version %d; upgrade it",
+					link.Peer.NodeIndex, link.Version, finalized),
+			)
 		}
 	}
 	return problems

@@ -81,7 +81,12 @@ func decodeState(slot []byte, identity Identity) (state, error) {
 	case version >= protocol.V5 && version <= protocol.Current:
 		finalized = version
 	case version < oldestFormat || version > unfinalizedFormat:
-		return state{}, fmt.Errorf("%w: it has format version %d, and this release %d", ErrLaterFormat, version, protocol.Current)
+		return state{}, fmt.Errorf(
+			"%w: it has format version %d, and this release %d",
+			ErrLaterFormat,
+			version,
+			protocol.Current,
+		)
 	}
 	if Identity(slot[1:]) != identity {
 		return state{}, errors.New("own chain belongs to another member or network")

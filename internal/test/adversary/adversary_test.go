@@ -26,7 +26,11 @@ func (*endpoint) HandleClose(network.Link)       {}
 
 func (e *endpoint) HandleReadable(link network.Link) {
 	for frame := link.Receive(); frame != nil; frame = link.Receive() {
-		filterMessages(frame, protocol.Current, func(message wire.Message) bool { e.messages = append(e.messages, message); return false })
+		filterMessages(
+			frame,
+			protocol.Current,
+			func(message wire.Message) bool { e.messages = append(e.messages, message); return false },
+		)
 	}
 }
 

@@ -15,7 +15,11 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run the upgrade whose limit of 2 s needs a machine of its own")
+var runsRollingUpgrade = flag.Bool(
+	"rolling-upgrade",
+	false,
+	"run the upgrade whose limit of 2 s needs a machine of its own",
+)
 
 // listReleases returns the released commits, oldest first.
 func listReleases(t *testing.T) []string {

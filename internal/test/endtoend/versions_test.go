@@ -78,6 +78,11 @@ func TestNodeBelowTheActivatedFormatIsNotReady(t *testing.T) {
 	settings.Amendments = []string{path}
 	requireNoError(t, settings.Write(o.Nodes[0].Config))
 	o.startNodes(0)
-	o.waitForMonitoring(1, "/readyz", http.StatusServiceUnavailable, "failed format: the governors have activated format 2")
+	o.waitForMonitoring(
+		1,
+		"/readyz",
+		http.StatusServiceUnavailable,
+		"failed format: the governors have activated format 2",
+	)
 	o.waitForStatusLine(`^1 .*  PROBLEM: the governors have activated format 2`)
 }
