@@ -59,7 +59,23 @@ func (v Verdict) IsAllowed(proposal ID, member MemberID) bool {
 // VerdictTag returns the tag by which member gives verdict on proposal. Only
 // holders of the proposal's terms salt can compute or recognize it.
 func VerdictTag(termsSalt Salt, proposal ID, member MemberID, verdict Verdict) Tag {
-	return computeTag(termsSalt, append(append(proposal.appendFixed([]byte(verdictDomain)), member[:]...), byte(verdict)))
+	return NewVerdictTagger(termsSalt, proposal)(member, verdict)
+}
+
+// NewVerdictTagger returns VerdictTag for one proposal, which is faster from its second call. It is not safe for
+// concurrent use.
+func NewVerdictTagger(termsSalt Salt, proposal ID) func(MemberID, Verdict) Tag {
+	mac, prefix := hmac.New(sha256.New, termsSalt[:]), proposal.appendFixed([]byte(verdictDomain))
+	prefix = slices.Grow(prefix, max(len(MemberID{})+1, len(Tag{})))
+	isUsed := false
+	return func(member MemberID, verdict Verdict) Tag {
+		if isUsed {
+			mac.Reset()
+		}
+		isUsed = true
+		mac.Write(append(append(prefix, member[:]...), byte(verdict)))
+		return Tag(mac.Sum(prefix)[len(prefix):])
+	}
 }
 
 // FindVerdict returns the verdict that the block gives on proposal. If several

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -49,14 +50,24 @@ func (p *Proposal) MayAnswer(member block.MemberID) bool {
 // ComputeTags returns the tag of each verdict that one of members may give.
 func (p *Proposal) ComputeTags(members ...block.MemberID) []block.Tag {
 	tags := make([]block.Tag, 0, 2*len(members)+1)
-	for _, member := range members {
-		for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
-			if p.MayAnswer(member) && verdict.IsAllowed(p.ID, member) {
-				tags = append(tags, block.VerdictTag(p.TermsSalt, p.ID, member, verdict))
+	for _, tag := range p.IterateTags(members) {
+		tags = append(tags, tag)
+	}
+	return tags
+}
+
+// IterateTags yields the tags of ComputeTags with their members.
+func (p *Proposal) IterateTags(members []block.MemberID) iter.Seq2[block.MemberID, block.Tag] {
+	return func(yield func(block.MemberID, block.Tag) bool) {
+		computeTag := block.NewVerdictTagger(p.TermsSalt, p.ID)
+		for _, member := range members {
+			for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
+				if p.MayAnswer(member) && verdict.IsAllowed(p.ID, member) && !yield(member, computeTag(member, verdict)) {
+					return
+				}
 			}
 		}
 	}
-	return tags
 }
 
 // FindVerdict returns the verdict that a block gives on the proposal.

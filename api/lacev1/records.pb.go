@@ -782,16 +782,107 @@ func (x *GetContentResponse) GetPayload() []byte {
 	return nil
 }
 
-type EraseRequest struct {
+type CountErasableRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *CountErasableRequest) Reset() {
+	*x = CountErasableRequest{}
+	mi := &file_lacev1_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountErasableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountErasableRequest) ProtoMessage() {}
+
+func (x *CountErasableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountErasableRequest.ProtoReflect.Descriptor instead.
+func (*CountErasableRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CountErasableRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type CountErasableResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountErasableResponse) Reset() {
+	*x = CountErasableResponse{}
+	mi := &file_lacev1_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountErasableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountErasableResponse) ProtoMessage() {}
+
+func (x *CountErasableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountErasableResponse.ProtoReflect.Descriptor instead.
+func (*CountErasableResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CountErasableResponse) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type EraseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Also erases the records of other members' open proposals, whose outcome this member then never learns, and records
+	// whose answers the node cannot look up, as on a full disk. An own proposal that is known to be open is still refused.
+	Abandon       bool `protobuf:"varint,2,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_lacev1_records_proto_msgTypes[11]
+	mi := &file_lacev1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +894,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_records_proto_msgTypes[11]
+	mi := &file_lacev1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +907,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_records_proto_rawDescGZIP(), []int{11}
+	return file_lacev1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EraseRequest) GetIds() []string {
@@ -824,6 +915,13 @@ func (x *EraseRequest) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *EraseRequest) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
 }
 
 // Erasing an erased record succeeds.
@@ -841,7 +939,7 @@ type EraseResponse struct {
 
 func (x *EraseResponse) Reset() {
 	*x = EraseResponse{}
-	mi := &file_lacev1_records_proto_msgTypes[12]
+	mi := &file_lacev1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +951,7 @@ func (x *EraseResponse) String() string {
 func (*EraseResponse) ProtoMessage() {}
 
 func (x *EraseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_records_proto_msgTypes[12]
+	mi := &file_lacev1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +964,7 @@ func (x *EraseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseResponse.ProtoReflect.Descriptor instead.
 func (*EraseResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_records_proto_rawDescGZIP(), []int{12}
+	return file_lacev1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EraseResponse) GetErasedCount() uint32 {
@@ -938,9 +1036,14 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x15.lace.v1.ContentStateR\x05state\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.lace.v1.MetadataR\bmetadata\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\" \n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"(\n" +
+	"\x14CountErasableRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"-\n" +
+	"\x15CountErasableResponse\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\":\n" +
 	"\fEraseRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"M\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
+	"\aabandon\x18\x02 \x01(\bR\aabandon\"M\n" +
 	"\rEraseResponse\x12!\n" +
 	"\ferased_count\x18\x01 \x01(\rR\verasedCount\x12\x19\n" +
 	"\blost_ids\x18\x02 \x03(\tR\alostIds*\xb7\x01\n" +
@@ -965,7 +1068,7 @@ func file_lacev1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_lacev1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lacev1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lacev1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_lacev1_records_proto_goTypes = []any{
 	(ContentState)(0),             // 0: lace.v1.ContentState
 	(*AppendRequest)(nil),         // 1: lace.v1.AppendRequest
@@ -979,20 +1082,22 @@ var file_lacev1_records_proto_goTypes = []any{
 	(*Metadata)(nil),              // 9: lace.v1.Metadata
 	(*GetContentRequest)(nil),     // 10: lace.v1.GetContentRequest
 	(*GetContentResponse)(nil),    // 11: lace.v1.GetContentResponse
-	(*EraseRequest)(nil),          // 12: lace.v1.EraseRequest
-	(*EraseResponse)(nil),         // 13: lace.v1.EraseResponse
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*CountErasableRequest)(nil),  // 12: lace.v1.CountErasableRequest
+	(*CountErasableResponse)(nil), // 13: lace.v1.CountErasableResponse
+	(*EraseRequest)(nil),          // 14: lace.v1.EraseRequest
+	(*EraseResponse)(nil),         // 15: lace.v1.EraseResponse
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_lacev1_records_proto_depIdxs = []int32{
-	14, // 0: lace.v1.AppendRequest.effective_at:type_name -> google.protobuf.Timestamp
+	16, // 0: lace.v1.AppendRequest.effective_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: lace.v1.BatchAppendRequest.records:type_name -> lace.v1.AppendRequest
 	5,  // 2: lace.v1.BatchAppendResponse.results:type_name -> lace.v1.AppendResult
 	2,  // 3: lace.v1.AppendResult.receipt:type_name -> lace.v1.AppendResponse
 	6,  // 4: lace.v1.AppendResult.error:type_name -> lace.v1.ItemError
 	1,  // 5: lace.v1.StreamAppendRequest.records:type_name -> lace.v1.AppendRequest
 	5,  // 6: lace.v1.StreamAppendResponse.results:type_name -> lace.v1.AppendResult
-	14, // 7: lace.v1.Metadata.recorded_at:type_name -> google.protobuf.Timestamp
-	14, // 8: lace.v1.Metadata.effective_at:type_name -> google.protobuf.Timestamp
+	16, // 7: lace.v1.Metadata.recorded_at:type_name -> google.protobuf.Timestamp
+	16, // 8: lace.v1.Metadata.effective_at:type_name -> google.protobuf.Timestamp
 	0,  // 9: lace.v1.GetContentResponse.state:type_name -> lace.v1.ContentState
 	9,  // 10: lace.v1.GetContentResponse.metadata:type_name -> lace.v1.Metadata
 	11, // [11:11] is the sub-list for method output_type
@@ -1014,7 +1119,7 @@ func file_lacev1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_records_proto_rawDesc), len(file_lacev1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,8 @@ const (
 	LaceServiceGetContentProcedure = "/lace.v1.LaceService/GetContent"
 	// LaceServiceEraseProcedure is the procedure name of the LaceService's Erase RPC.
 	LaceServiceEraseProcedure = "/lace.v1.LaceService/Erase"
+	// LaceServiceCountErasableProcedure is the procedure name of the LaceService's CountErasable RPC.
+	LaceServiceCountErasableProcedure = "/lace.v1.LaceService/CountErasable"
 	// LaceServiceGetBlockProcedure is the procedure name of the LaceService's GetBlock RPC.
 	LaceServiceGetBlockProcedure = "/lace.v1.LaceService/GetBlock"
 	// LaceServiceListBlocksProcedure is the procedure name of the LaceService's ListBlocks RPC.
@@ -123,6 +125,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("Erase"),
 			Procedure:  LaceServiceEraseProcedure,
+		}
+	})
+	laceServiceCountErasableSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("CountErasable"),
+			Procedure:  LaceServiceCountErasableProcedure,
 		}
 	})
 	laceServiceGetBlockSpec = sync.OnceValue(func() connect.Spec {
@@ -314,6 +323,9 @@ type LaceServiceClient interface {
 	GetContent(context.Context, *GetContentRequest) (*GetContentResponse, error)
 	// Erase destroys the terms, the payload and their salts of own records. Right: erase.
 	Erase(context.Context, *EraseRequest) (*EraseResponse, error)
+	// CountErasable counts the own records that have content. Unlike the count of a repeated Erase, it includes those
+	// that an attempt with a lost response goes on to destroy. Right: erase.
+	CountErasable(context.Context, *CountErasableRequest) (*CountErasableResponse, error)
 	// GetBlock returns one verified header. Right: read_headers.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// ListBlocks returns one page of headers in causal order. Right: read_headers.
@@ -504,6 +516,9 @@ type LaceServiceHandler interface {
 	GetContent(context.Context, *GetContentRequest) (*GetContentResponse, error)
 	// Erase destroys the terms, the payload and their salts of own records. Right: erase.
 	Erase(context.Context, *EraseRequest) (*EraseResponse, error)
+	// CountErasable counts the own records that have content. Unlike the count of a repeated Erase, it includes those
+	// that an attempt with a lost response goes on to destroy. Right: erase.
+	CountErasable(context.Context, *CountErasableRequest) (*CountErasableResponse, error)
 	// GetBlock returns one verified header. Right: read_headers.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// ListBlocks returns one page of headers in causal order. Right: read_headers.
@@ -567,6 +582,7 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceStreamAppendSpec(), Handler: adapter.streamAppend},
 		connect.Method{Spec: laceServiceGetContentSpec(), Handler: adapter.getContent},
 		connect.Method{Spec: laceServiceEraseSpec(), Handler: adapter.erase},
+		connect.Method{Spec: laceServiceCountErasableSpec(), Handler: adapter.countErasable},
 		connect.Method{Spec: laceServiceGetBlockSpec(), Handler: adapter.getBlock},
 		connect.Method{Spec: laceServiceListBlocksSpec(), Handler: adapter.listBlocks},
 		connect.Method{Spec: laceServiceWatchBlocksSpec(), Handler: adapter.watchBlocks},
@@ -702,6 +718,10 @@ func (UnimplementedLaceServiceHandler) GetContent(context.Context, *GetContentRe
 
 func (UnimplementedLaceServiceHandler) Erase(context.Context, *EraseRequest) (*EraseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.Erase is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) CountErasable(context.Context, *CountErasableRequest) (*CountErasableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.CountErasable is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error) {
@@ -843,6 +863,14 @@ func (c *laceServiceClient) GetContent(ctx context.Context, req *GetContentReque
 func (c *laceServiceClient) Erase(ctx context.Context, req *EraseRequest) (*EraseResponse, error) {
 	var res EraseResponse
 	if err := c.client.CallUnary(ctx, laceServiceEraseSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) CountErasable(ctx context.Context, req *CountErasableRequest) (*CountErasableResponse, error) {
+	var res CountErasableResponse
+	if err := c.client.CallUnary(ctx, laceServiceCountErasableSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1096,6 +1124,18 @@ func (h laceServiceHandler) erase(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.Erase(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) countErasable(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req CountErasableRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CountErasable(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -137,6 +138,7 @@ func newContentCommand(env *environment) *cobra.Command {
 
 func newEraseCommand(env *environment) *cobra.Command {
 	var listPath string
+	var abandons bool
 	command := &cobra.Command{
 		Use:   "erase ID...",
 		Short: "Destroy the terms and payload of own records",
@@ -153,7 +155,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 			doneCount, erasedCount := 0, 0
 			var lostIDs []string
 			for chunk := range slices.Chunk(ids, lacev1.MaxEraseIDs) {
-				response, err := api.Erase(command.Context(), &lacev1.EraseRequest{Ids: chunk})
+				response, err := eraseRecords(command.Context(), api, &lacev1.EraseRequest{Ids: chunk, Abandon: abandons})
 				if err != nil {
 					return fmt.Errorf("after %d of %d IDs: %w", doneCount, len(ids), err)
 				}
@@ -166,8 +168,8 @@ func newEraseCommand(env *environment) *cobra.Command {
 			err = env.printResult(map[string]int{"erased": erasedCount, "without_content": otherCount}, func(w io.Writer) {
 				fmt.Fprintf(w, "records erased: %d\n", erasedCount)
 				if otherCount > len(lostIDs) {
-					env.printNote("%d further blocks hold no content either: they have no record, or it was erased earlier, "+
-						"perhaps by an attempt of this command whose response was lost", otherCount-len(lostIDs))
+					env.printNote("%d further blocks hold no content either: they have no record, or it was erased earlier",
+						otherCount-len(lostIDs))
 				}
 			})
 			if err == nil && len(lostIDs) > 0 {
@@ -183,7 +185,27 @@ func newEraseCommand(env *environment) *cobra.Command {
 		}),
 	}
 	command.Flags().StringVar(&listPath, "from-file", "", "`file` with one block ID per line (- for standard input)")
+	command.Flags().BoolVar(&abandons, "abandon", false,
+		"also erase other members' open proposals, whose outcome is then lost, and records that the node cannot check")
 	return command
+}
+
+type recordEraser interface {
+	CountErasable(context.Context, *lacev1.CountErasableRequest) (*lacev1.CountErasableResponse, error)
+	Erase(context.Context, *lacev1.EraseRequest) (*lacev1.EraseResponse, error)
+}
+
+// eraseRecords also counts the records that an attempt has erased before its response was lost.
+func eraseRecords(ctx context.Context, api recordEraser, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
+	before, err := api.CountErasable(ctx, &lacev1.CountErasableRequest{Ids: request.GetIds()})
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // as at a node of an earlier release
+		return nil, err
+	}
+	response, err := api.Erase(ctx, request)
+	if err == nil {
+		response.ErasedCount = max(response.GetErasedCount(), before.GetCount())
+	}
+	return response, err
 }
 
 // listDistinctIDs returns each block ID of texts once, as nodes print it. It leaves a malformed one for them to refuse.

@@ -18,8 +18,5 @@
   and 299,000 tagged blocks, 4,096 records take 5 s of CPU time (`BenchmarkErasureCheck`, on an overloaded machine), two thirds of
   it for the tags. Erasing records without terms takes up to 2 s longer per call. A client that reaches only a full node cannot erase
   records with terms while a sibling has space.
-- **What remains.** Where the search is limited to 2 s, for records without terms and where no linked node has space, a batch of over
-  about 2,000 records among 300 members, or a graph that stands still, lets an answered record pass. A complete search would make
-  every erasure wait for the graph and its index, which a full disk stops for good; the duty to erase was put first. Refusing answers to
-  records without terms would break programs that give them. The proposer can still close the decision with the party's copy of the
-  disclosure. `testdata/known-issues/full_node_erases_answered_record.py` shows it.
+- **Later.** The 2 s limit let an answered record pass, and the search took 44% of a leader's CPU time.
+  [Marks of disclosures](../disclosure-marks.md) replaced both, and the first of the tests above by `TestFullNodeErasesADisclosedRecordOnlyWithAbandon`.

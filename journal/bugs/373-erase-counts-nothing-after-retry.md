@@ -9,4 +9,5 @@
 - **Test.** endtoend `TestCheckWritesNothingAndReportsAZeroedLog`.
 - **Failed attempts.** Not built: counting the erasures above the chain's head at the command's start. It needs a new call for
   tokens that may only erase, and a barred member's erasures have no block.
-- **Cost.** The two counts do not say which attempt erased a record. `testdata/known-issues/retried_erase_counts_no_record.py` shows it.
+- **Later.** The count was still wrong. The command now calls `CountErasable` first, and reports the larger count (cli
+  `TestErasureCountsTheRecordsOfALostResponse`). A `dry_run` field of `Erase` was rejected: an earlier release would ignore it, and erase.

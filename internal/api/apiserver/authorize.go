@@ -39,11 +39,12 @@ var policies = map[string]policy{
 	lacev1.LaceServiceWatchDecisionsProcedure: {
 		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetContentProcedure: {right: auth.ReadContent},
-	lacev1.LaceServiceDiscloseProcedure:   {right: auth.ReadContent},
-	lacev1.LaceServiceEraseProcedure:      {right: auth.Erase, class: admission.Urgent},
-	lacev1.LaceServiceGetBlockProcedure:   {right: auth.ReadHeaders, needs: stateMarksCurrent},
-	lacev1.LaceServiceListBlocksProcedure: {right: auth.ReadHeaders},
+	lacev1.LaceServiceGetContentProcedure:    {right: auth.ReadContent},
+	lacev1.LaceServiceDiscloseProcedure:      {right: auth.ReadContent},
+	lacev1.LaceServiceEraseProcedure:         {right: auth.Erase, class: admission.Urgent},
+	lacev1.LaceServiceCountErasableProcedure: {right: auth.Erase, class: admission.Urgent},
+	lacev1.LaceServiceGetBlockProcedure:      {right: auth.ReadHeaders, needs: stateMarksCurrent},
+	lacev1.LaceServiceListBlocksProcedure:    {right: auth.ReadHeaders},
 	lacev1.LaceServiceWatchBlocksProcedure: {
 		right: auth.ReadHeaders,
 		needs: stateMarksCurrent,

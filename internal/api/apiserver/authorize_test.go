@@ -36,7 +36,7 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		auth.Append:      {"Append", "BatchAppend", "StreamAppend", "RecordProposal", "ImportDecision"},
 		auth.Decide:      {"RecordVerdict"},
 		auth.ReadContent: {"GetContent", "Disclose", "ListDecisions", "WatchDecisions"},
-		auth.Erase:       {"Erase"},
+		auth.Erase:       {"Erase", "CountErasable"},
 		auth.Administer: {
 			"SubmitUpdate", "ListAccessLog", "OverrideRecovery", "Reload", "RotateSigningKey", "FinalizeUpgrade",
 		},

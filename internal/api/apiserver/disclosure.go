@@ -27,15 +27,39 @@ func (s *decisionService) Disclose(
 	if request.GetParts() != nil {
 		parts = parseParts(request.GetParts())
 	}
-	disclosure, err := s.discloseOwnRecord(ctx, id, parts)
+	content, err := s.readDisclosable(ctx, id, parts)
 	if err != nil {
 		return nil, err
 	}
+	disclosure := discloseContent(&content, parts)
 	document, err := jsonfile.Encode(disclosure)
 	if err != nil {
 		return nil, err
 	}
-	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id)
+	// On a full disk the access log stops first, and so keeps the marks from using up the reserve.
+	if err := s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id); err != nil {
+		return nil, err
+	}
+	return &lacev1.DiscloseResponse{Disclosure: document}, s.markDisclosed(ctx, appendUnmarked(nil, &content, disclosure))
+}
+
+// appendUnmarked appends the sequence of content if disclosure may leave the node only after markDisclosed.
+func appendUnmarked(dst []uint64, content *sequencer.Content, disclosure *block.Disclosure) []uint64 {
+	if content.IsUndisclosed && disclosure.Terms != nil {
+		return append(dst, content.ID.Sequence)
+	}
+	return dst
+}
+
+// markDisclosed makes each later erasure of the records at sequences search for answers.
+func (s *backend) markDisclosed(ctx context.Context, sequences []uint64) error {
+	if len(sequences) == 0 {
+		return nil
+	}
+	_, err := await(ctx, func(done func(struct{}, error)) {
+		s.Sequencer.MarkDisclosed(sequences, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 func (s *decisionService) CheckDisclosure(
@@ -130,25 +154,23 @@ func (s *decisionService) verifyDisclosure(
 	return disclosure, disclosure.Verify(stored.Header)
 }
 
-// discloseOwnRecord opens parts of an own record, all of which must still exist.
-func (s *decisionService) discloseOwnRecord(
+// readDisclosable returns an own record that still has all of parts.
+func (s *decisionService) readDisclosable(
 	ctx context.Context,
 	id block.ID,
 	parts []block.Part,
-) (*block.Disclosure, error) {
+) (sequencer.Content, error) {
 	content, err := s.readContent(ctx, id)
-	if err != nil {
-		return nil, err
-	}
 	switch {
+	case err != nil:
 	case content.State == sequencer.ContentEmpty:
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "block %s has no record", id)
+		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s has no record", id)
 	case content.State == sequencer.ContentLost:
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "the record of block %s is lost", id)
+		err = connect.Errorf(connect.CodeFailedPrecondition, "the record of block %s is lost", id)
 	case content.State == sequencer.ContentErased && hasErasablePart(parts):
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "the terms and payload of block %s are erased", id)
+		err = connect.Errorf(connect.CodeFailedPrecondition, "the terms and payload of block %s are erased", id)
 	}
-	return discloseContent(&content, parts), nil
+	return content, err
 }
 
 // discloseContent opens those of parts that an available or erased record still has.

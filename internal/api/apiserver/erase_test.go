@@ -74,17 +74,22 @@ func TestCompletedCheckOfAnErasureKeepsNoProgress(t *testing.T) {
 	f.expectCode("a later request", getError(f.api.Erase(t.Context(), request)), connect.CodeFailedPrecondition)
 }
 
-func TestFullNodeSkipsTheSearchForAnswersOnlyWithoutASiblingWithSpace(t *testing.T) {
+func TestFullNodeErasesADisclosedRecordOnlyWithAbandon(t *testing.T) {
 	f, space := newFixture(t), &diskspace.Budget{}
 	f.server.backend.Space = space
 	space.SetMeasurement(diskspace.Measurement{AvailableBytes: 1 << 20, ReserveBytes: 1 << 20, IsLow: true})
-	_, request := f.exposeRecordsWithTerms(1, func(uint64) bool { return false })
+	records, request := f.exposeRecordsWithTerms(1, func(uint64) bool { return false })
+	erase := func() error { return getError(f.api.Erase(t.Context(), request)) }
 	f.sequencer.hasSiblingWithSpace.Store(true)
-	f.expectCode("as current as another full node", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
+	f.expectCode("as current as another full node", erase(), connect.CodeUnavailable)
 	f.replica.isStale.Store(true)
-	f.expectCode("beside a sibling with space", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
+	f.expectCode("beside a sibling with space", erase(), connect.CodeUnavailable)
 	f.sequencer.hasSiblingWithSpace.Store(false)
-	f.check(getError(f.api.Erase(t.Context(), request)))
+	f.expectCode("beside full siblings", erase(), connect.CodeUnavailable)
+	request.Abandon = true
+	f.check(erase())
+	f.exposeApproval(&records[0])
+	f.expectCode("with abandon and a known answer", erase(), connect.CodeFailedPrecondition)
 	if count := f.sequencer.erasureCount.Load(); count != 1 {
 		t.Errorf("%d erasures are submitted, expected 1", count)
 	}

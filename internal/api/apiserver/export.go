@@ -51,6 +51,8 @@ type exporter struct {
 	isLogged bool
 	// unlogged lists the own records that are being disclosed and are not yet in the access log.
 	unlogged []block.ID
+	// unmarked lists those of them that need markDisclosed.
+	unmarked []uint64
 }
 
 func (s *decisionService) Export(
@@ -92,9 +94,12 @@ func (e *exporter) logDisclosures(ctx context.Context) error {
 	if e.isLogged && len(e.unlogged) == 0 {
 		return nil
 	}
-	ids := e.unlogged
-	e.isLogged, e.unlogged = true, nil
-	return e.logAccess(ctx, "export", e.detail, ids...)
+	ids, unmarked := e.unlogged, e.unmarked
+	e.isLogged, e.unlogged, e.unmarked = true, nil, nil
+	if err := e.logAccess(ctx, "export", e.detail, ids...); err != nil {
+		return err
+	}
+	return e.markDisclosed(ctx, unmarked)
 }
 
 func (e *exporter) authorizeParts(ctx context.Context) (err error) {
@@ -343,7 +348,7 @@ func openParts(content *sequencer.Content, parts []block.Part) *block.Disclosure
 func (e *exporter) discloseParts(content *sequencer.Content, parts []block.Part) *block.Disclosure {
 	disclosure := openParts(content, parts)
 	if disclosure != nil {
-		e.unlogged = append(e.unlogged, content.ID)
+		e.unlogged, e.unmarked = append(e.unlogged, content.ID), appendUnmarked(e.unmarked, content, disclosure)
 	}
 	return disclosure
 }

@@ -55,7 +55,13 @@ func (s *decisionService) RecordProposal(
 
 // discloseProposal needs no right to read, because the caller has just supplied the record.
 func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, selection *lacev1.Parts) ([]byte, error) {
-	disclosure, err := s.discloseOwnRecord(ctx, id, append(parseParts(selection), block.PartTerms))
+	parts := append(parseParts(selection), block.PartTerms)
+	content, err := s.readDisclosable(ctx, id, parts)
+	disclosure := discloseContent(&content, parts)
+	if err == nil {
+		// A retry can find the record of an Append.
+		err = s.markDisclosed(ctx, appendUnmarked(nil, &content, disclosure))
+	}
 	if err != nil {
 		failure := s.translateError(err)
 		return nil, connect.Errorf(failure.Code(), "disclosure of proposal %s: %s", id, failure.Message())
@@ -144,9 +150,10 @@ func (s *decisionService) openProposal(
 func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
 	absence := newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
 	if id.Creator == s.Self.Member {
-		disclosure, err := s.discloseOwnRecord(ctx, id, []block.Part{block.PartTerms})
+		parts := []block.Part{block.PartTerms}
+		content, err := s.readDisclosable(ctx, id, parts)
 		if err == nil || s.translateError(err).Code() == connect.CodeUnavailable {
-			return disclosure, id, err
+			return discloseContent(&content, parts), id, err
 		}
 		absence = err // unless an import has replaced a lost record
 	}

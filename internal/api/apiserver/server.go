@@ -62,6 +62,7 @@ type Sequencer interface {
 	ReadHead(done func(block.ID, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
+	MarkDisclosed(sequences []uint64, done func(error))
 	ListLostAround(first, last uint64, done func([]block.ID, error))
 	CheckLostErasures(done func(areRecorded bool, err error))
 	GetAdoptedSequence(done func(sequence uint64, err error))

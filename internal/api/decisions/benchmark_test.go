@@ -173,7 +173,7 @@ func BenchmarkErasureCheck(b *testing.B) {
 	n.waitForTracker()
 	ids, _ := n.appendUntagged(4096)
 	start := readCPUTime()
-	must(b, n.CheckUnanswered(b.Context(), ids, func() error { return nil }))
+	must(b, n.checkErasable(b.Context(), ids, func() error { return nil }))
 	b.ReportMetric((readCPUTime() - start).Seconds(), "cpu-s")
 }
 

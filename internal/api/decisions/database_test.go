@@ -297,17 +297,17 @@ func TestOwnProposalIsErasableOnceClosed(t *testing.T) {
 	answer(n.chains[1], answered, block.VerdictApprove)
 	// The answer arrives only with a sibling's frontier.
 	awaitAnswers := sync.OnceValue(func() error { n.receive(n.chains...); return nil })
-	if err := n.CheckErasable(t.Context(), []block.ID{answered.Block}, awaitAnswers); err == nil {
+	if err := n.checkErasable(t.Context(), []block.ID{answered.Block}, awaitAnswers); err == nil {
 		t.Error("a proposal whose answer a sibling holds is erasable")
 	}
-	must(t, n.CheckErasable(t.Context(), []block.ID{unanswered.Block}, awaitAnswers))
+	must(t, n.checkErasable(t.Context(), []block.ID{unanswered.Block}, awaitAnswers))
 	for _, proposal := range []*block.Disclosure{withRule, answered} {
 		ids := []block.ID{unanswered.Block, proposal.Block}
-		if err := n.CheckErasable(t.Context(), ids, awaitAnswers); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		if err := n.checkErasable(t.Context(), ids, awaitAnswers); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("error is %v, expected failed_precondition", err)
 		}
 		testnetwork.Must(n.decideOn(proposal, block.VerdictCancel))
-		must(t, n.CheckErasable(t.Context(), ids, awaitAnswers))
+		must(t, n.checkErasable(t.Context(), ids, awaitAnswers))
 	}
 }
 
@@ -325,7 +325,7 @@ func TestCheckOfScatteredErasuresReadsThemInPages(t *testing.T) {
 	n.Service.stop() // the tracker reads too
 	n.worker.Wait()
 	n.own.readCount = 0
-	must(t, n.CheckErasable(t.Context(), ids, nil))
+	must(t, n.checkErasable(t.Context(), ids, nil))
 	if n.own.readCount > 4 {
 		t.Errorf("the check of %d IDs takes %d reads of the own chain, expected at most 4", len(ids), n.own.readCount)
 	}

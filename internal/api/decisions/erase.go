@@ -11,45 +11,75 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// CheckErasable refuses the erasure of own records if one keeps an own proposal that its parties await the
-// closing of, since only a disclosure could close it afterwards. A barred member can close nothing, and may erase all.
-// awaitAnswers runs before a proposal counts as unanswered, and returns once the node holds the known answers.
-// If ctx ends with ErrCheckTimeout, a call with the same ids continues it, until EndCheck.
-func (s *Service) CheckErasable(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
+// maxSearchedAnswers bounds the pairs of a record and a member in one query, which holds the index's mutex.
+const maxSearchedAnswers = 4 << 10
+
+// ErasureRequest is the input of CheckErasable.
+type ErasureRequest struct {
+	IDs []block.ID
+	// AwaitVerdicts returns once the node holds the verdicts that its organization knows of. It runs before the absence of
+	// a verdict decides anything.
+	AwaitVerdicts func() error
+	// Abandons gives up the outcomes of other members' proposals.
+	Abandons bool
+}
+
+// CheckErasable refuses the erasure of own records if one has the only salt of a decision that is still open: the
+// proposer could not close it afterwards, and a party could not read its outcome. A barred member may erase all.
+// If ctx ends with ErrCheckTimeout, a call with the same IDs continues it, until EndCheck.
+func (s *Service) CheckErasable(ctx context.Context, request ErasureRequest) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	// Only the records of decisions have tags, so no other content is read.
-	var tagged []uint64
-	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(candidate *record) error {
-		if len(candidate.Tags) > 0 && slices.Contains(ids, candidate.ID) {
-			tagged = append(tagged, candidate.ID.Sequence)
-		}
-		return nil
-	})
-	if err != nil {
+	sequences, err := s.selectPossiblyOpen(ctx, request.IDs)
+	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	return s.searches.resume(ctx, ids, taggedStage, tagged, func(remaining *selection) error {
-		return s.chain.visitRecords(ctx, slices.Clone(remaining.listed), true, func(kept *record) error {
-			remaining.removeBefore(kept.ID.Sequence)
-			if proposal := kept.getKeptProposal(); proposal != nil && proposal.ID.Creator == s.self {
-				return s.checkClosed(ctx, proposal, kept.ID, awaitAnswers)
+	check := erasureCheck{s, request, s.listOtherMembers()}
+	return s.searches.resume(ctx, request.IDs, sequences, func(remaining *selection) error {
+		for !remaining.isEmpty() {
+			if err := check.checkNextPage(ctx, remaining); err != nil {
+				return err
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }
 
-// SelectLost returns those of ids, which are own blocks, whose records are lost.
-func (s *Service) SelectLost(ctx context.Context, ids []block.ID) (lost []block.ID, _ error) {
-	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(listed *record) error {
-		if listed.State == sequencer.ContentLost {
-			lost = append(lost, listed.ID)
+// selectPossiblyOpen returns the sequences of ids without those that the node's own data clears: records that nobody else
+// can answer, and those of final decisions. Nearly all erasures end here, whatever the other members have appended.
+func (s *Service) selectPossiblyOpen(ctx context.Context, ids []block.ID) (sequences []uint64, _ error) {
+	var candidates []block.ID
+	err := s.chain.visitListed(ctx, ids, true, func(candidate *record) {
+		if candidate.State == sequencer.ContentAvailable && !candidate.IsUndisclosed {
+			candidates = append(candidates, candidate.ID)
 		}
-		return nil
 	})
-	return lost, err
+	if len(candidates) > 0 {
+		// The index answers in place of states that lag or are being rebuilt.
+		_ = s.database.read(s.tracker.result.Load().generation, func(stored tables) error {
+			candidates = slices.DeleteFunc(candidates, func(id block.ID) bool {
+				kept, _, err := stored.getRow(id.Sequence)
+				return err == nil && kept != nil && kept.record == id && kept.isFinal()
+			})
+			return nil
+		})
+	}
+	return listSequences(candidates), err
+}
+
+// SelectByState returns those of ids, which are own blocks, whose records have state.
+func (s *Service) SelectByState(
+	ctx context.Context,
+	ids []block.ID,
+	state sequencer.ContentState,
+) (selected []block.ID, _ error) {
+	err := s.chain.visitListed(ctx, ids, false, func(listed *record) {
+		if listed.State == state {
+			selected = append(selected, listed.ID)
+		}
+	})
+	return selected, err
 }
 
 func listSequences(ids []block.ID) []uint64 {
@@ -61,34 +91,141 @@ func listSequences(ids []block.ID) []uint64 {
 	return sequences
 }
 
-func (s *Service) checkClosed(
-	ctx context.Context,
-	proposal *decision.Proposal,
-	keptIn block.ID,
-	awaitAnswers func() error,
-) error {
-	// Most proposals that are erased are closed, which needs no search for every member's answer.
-	current, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)})
-	if err == nil && current.Closing == nil {
-		if proposal.Rule == nil && len(current.Answers) == 0 {
-			if err := awaitAnswers(); err != nil {
-				return err
+// erasureCheck is the state of one CheckErasable call.
+type erasureCheck struct {
+	*Service
+	ErasureRequest
+	others []block.MemberID
+}
+
+// checkNextPage removes some first records, which may be erased, from remaining. It fails at any other.
+func (c *erasureCheck) checkNextPage(ctx context.Context, remaining *selection) error {
+	records, next, err := c.chain.readNext(ctx, remaining, true)
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(records, max(maxSearchedAnswers/(len(c.others)+1), 1)) {
+		answered, err := c.findAnsweredUntagged(ctx, part)
+		for i := 0; i < len(part) && err == nil; i++ {
+			kept, proposal := part[i], answered[part[i].ID]
+			if remaining.removeBefore(kept.ID.Sequence); proposal == nil {
+				proposal = kept.getKeptProposal()
+			}
+			switch {
+			case proposal == nil:
+			case proposal.ID.Creator == c.self:
+				err = c.checkClosed(ctx, proposal, kept.ID)
+			case !c.Abandons:
+				err = c.checkOutcomeKnown(ctx, proposal, kept.ID)
 			}
 		}
-		current, err = s.Evaluate(ctx, proposal)
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil || current.Closing != nil || proposal.Rule == nil && len(current.Answers) == 0 {
-		return err
+	remaining.removeBefore(next)
+	return nil
+}
+
+// findAnsweredUntagged returns the proposals of those records from Append that have an answer. Whoever holds a disclosure
+// can give one, under a tag that depends on the member, so this takes two keys for each record and member.
+func (c *erasureCheck) findAnsweredUntagged(
+	ctx context.Context,
+	records []*record,
+) (answered map[block.ID]*decision.Proposal, _ error) {
+	var lookups []lookup
+	for _, candidate := range records {
+		if len(candidate.Tags) > 0 || candidate.State != sequencer.ContentAvailable {
+			continue
+		}
+		// Nobody can answer terms that do not open.
+		disclosure := &block.Disclosure{Block: candidate.ID, Terms: &candidate.Record.Terms}
+		if proposal, err := decision.OpenProposal(disclosure); err == nil {
+			lookups = append(lookups, newLookup(&row{proposal: proposal}, c.others...))
+		}
 	}
-	// An acknowledged closing need not be published yet.
-	call := verdictCall{Service: s, proposal: proposal}
+	answered = map[block.ID]*decision.Proposal{}
+	if len(lookups) == 0 {
+		return answered, nil
+	}
+	if err := c.AwaitVerdicts(); err != nil {
+		return nil, err
+	}
+	err := c.finder.runLookups(ctx, lookups)
+	for _, l := range lookups {
+		if len(l.row.answers) > 0 {
+			answered[l.row.proposal.ID] = l.row.proposal
+		}
+	}
+	return answered, err
+}
+
+// findOwnVerdict returns the record of the member's verdict on proposal, which need not be published yet, or nil.
+func (c *erasureCheck) findOwnVerdict(ctx context.Context, proposal *decision.Proposal) (*record, error) {
+	call := verdictCall{Service: c.Service, proposal: proposal}
 	if err := call.selectKeys(ctx); err != nil {
+		return nil, err
+	}
+	original, _, err := call.findOriginal(ctx)
+	return original, err
+}
+
+// checkClosed refuses the erasure of an own proposal whose closing a party awaits.
+func (c *erasureCheck) checkClosed(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
+	// Most proposals that are erased are closed, which needs no search for every member's answer.
+	current, err := c.evaluateAt(ctx, proposal, &Position{standing: readStanding(c.replica)})
+	if err != nil || current.Closing != nil {
 		return err
 	}
-	if closing, _, err := call.findOriginal(ctx); closing != nil || err != nil {
+	if closing, err := c.findOwnVerdict(ctx, proposal); closing != nil || err != nil {
 		return err
+	}
+	if proposal.Rule == nil {
+		if current, err = c.Evaluate(ctx, proposal); err == nil && len(current.Answers) == 0 {
+			if err = c.AwaitVerdicts(); err == nil {
+				current, err = c.Evaluate(ctx, proposal)
+			}
+		}
+		if err != nil || len(current.Answers) == 0 {
+			return err
+		}
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and would stay so at the other parties; commit or cancel it before erasing block %s",
+		proposal.ID, current.State, keptIn)
+}
+
+// checkOutcomeKnown refuses the erasure of the copy of another member's proposal while that can still be committed, if
+// this member has approved it or, as a party, still may.
+func (c *erasureCheck) checkOutcomeKnown(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
+	evaluate := func() (current *Decision, isOpen bool, err error) {
+		current, err = c.EvaluateMembers(ctx, proposal, nil)
+		return current, err == nil && (current.State == decision.Pending || current.State == decision.Approved), err
+	}
+	current, isOpen, err := evaluate()
+	if !isOpen {
+		return err
+	}
+	var verdict block.Verdict
+	if answer := current.FindAnswer(c.self); answer != nil {
+		verdict = answer.Verdict
+	} else if own, err := c.findOwnVerdict(ctx, proposal); err != nil {
+		return err
+	} else if own != nil {
+		verdict, _ = proposal.FindVerdict(&block.Header{Creator: c.self, Tags: own.Tags})
+	}
+	isParty := proposal.Rule != nil && proposal.Rule.HasParty(c.self)
+	if verdict == block.VerdictReject || !isParty && verdict != block.VerdictApprove {
+		return nil
+	}
+	if err := c.AwaitVerdicts(); err != nil {
+		return err
+	}
+	if current, isOpen, err = evaluate(); !isOpen {
+		return err
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"proposal %s is %s, and only block %s lets this member read its outcome; "+
+			"erase it once the proposal is closed, or give up the outcome with abandon (lace erase --abandon)",
 		proposal.ID, current.State, keptIn)
 }

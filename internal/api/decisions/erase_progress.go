@@ -14,7 +14,7 @@ import (
 )
 
 // searchLifetime is how long an interrupted search waits for a retry that advances it. A retry follows at once, and
-// can spend its timeout on the first stage.
+// can spend its timeout on selecting the records.
 const searchLifetime = 2 * lacev1.WriteTimeout
 
 // ErrCheckTimeout is the cause that ends the context of a check whose caller is told to repeat it. Any other end keeps
@@ -31,27 +31,17 @@ type interruptedSearches struct {
 	byRequest map[block.Hash]interruptedSearch
 }
 
-// searchStage is one of the checks of an erasure.
-type searchStage int
-
-const (
-	taggedStage searchStage = iota
-	untaggedStage
-	emptyTermsStage
-	stageCount
-)
-
 type interruptedSearch struct {
-	nextSequences [stageCount]uint64
-	advancedAt    time.Time
+	nextSequence uint64
+	advancedAt   time.Time
 }
 
 func hashRequest(ids []block.ID) block.Hash {
 	return sha256.Sum256(encodeIntegers(nil, listSequences(ids)...))
 }
 
-// EndCheck follows each end of CheckErasable and CheckUnanswered for ids but ErrCheckTimeout. A later request starts again, since
-// a record that they have cleared can be answered afterwards.
+// EndCheck follows each end of CheckErasable for ids but ErrCheckTimeout. A later request starts again, since
+// a record that it has cleared can be answered afterwards.
 func (s *Service) EndCheck(ids []block.ID) {
 	s.searches.mutex.Lock()
 	defer s.searches.mutex.Unlock()
@@ -63,42 +53,36 @@ func (s *Service) EndCheck(ids []block.ID) {
 func (s *interruptedSearches) resume(
 	ctx context.Context,
 	ids []block.ID,
-	stage searchStage,
 	sequences []uint64,
 	search func(*selection) error,
 ) error {
 	request, remaining := hashRequest(ids), selection{listed: sequences}
-	remaining.removeBefore(s.getNextSequence(request, stage))
+	remaining.removeBefore(s.getNextSequence(request))
 	initialCount := len(remaining.listed)
 	err := search(&remaining)
-	if err == nil && 0 < initialCount && initialCount < len(sequences) {
-		s.save(request, stage, block.MaxSequence) // The request's other stages may need further retries.
-	}
 	isInterrupted := err != nil && errors.Is(context.Cause(ctx), ErrCheckTimeout)
 	if isInterrupted && !remaining.isEmpty() && len(remaining.listed) < initialCount {
-		s.save(request, stage, remaining.listed[0])
+		s.save(request, remaining.listed[0])
 		return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)
 	}
 	return err
 }
 
-func (s *interruptedSearches) save(request block.Hash, stage searchStage, nextSequence uint64) {
+func (s *interruptedSearches) save(request block.Hash, nextSequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byRequest == nil {
 		s.byRequest = map[block.Hash]interruptedSearch{}
 	}
-	saved := s.byRequest[request]
-	saved.nextSequences[stage], saved.advancedAt = nextSequence, time.Now()
-	s.byRequest[request] = saved
+	s.byRequest[request] = interruptedSearch{nextSequence, time.Now()}
 }
 
 // getNextSequence returns 0 for a request without progress.
-func (s *interruptedSearches) getNextSequence(request block.Hash, stage searchStage) uint64 {
+func (s *interruptedSearches) getNextSequence(request block.Hash) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.byRequest, func(_ block.Hash, saved interruptedSearch) bool {
 		return time.Since(saved.advancedAt) > searchLifetime
 	})
-	return s.byRequest[request].nextSequences[stage]
+	return s.byRequest[request].nextSequence
 }

@@ -54,11 +54,18 @@ func (d *Decision) ListAwaited() []block.MemberID {
 func (s *Service) Evaluate(ctx context.Context, proposal *decision.Proposal) (*Decision, error) {
 	var others []block.MemberID
 	if proposal.Rule == nil {
-		for _, member := range s.replica.Roster().Members() {
+		others = s.listOtherMembers()
+	}
+	return s.EvaluateMembers(ctx, proposal, others)
+}
+
+func (s *Service) listOtherMembers() (others []block.MemberID) {
+	for _, member := range s.replica.Roster().Members() {
+		if member.ID != s.self {
 			others = append(others, member.ID)
 		}
 	}
-	return s.EvaluateMembers(ctx, proposal, others)
+	return others
 }
 
 // EvaluateMembers is Evaluate that, without a rule, looks only at the proposer, the own member and others.

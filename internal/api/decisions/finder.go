@@ -125,10 +125,7 @@ func (f *finder) continueSearches(
 		return len(result.answers) > 0 && !f.view.HasForks(member)
 	}
 	for page := (refindex.TagPage{End: since, HasMore: true}); page.HasMore && len(unfinished) > 0; {
-		var keys []refindex.Key
-		for member := range unfinished {
-			keys = appendTagKeys(keys, proposal, member)
-		}
+		keys := listTagKeys(proposal, slices.Collect(maps.Keys(unfinished)))
 		var err error
 		if page, err = f.index.FindTags(ctx, keys, page.End); err != nil {
 			return err
@@ -218,8 +215,10 @@ func (f *finder) addSource(
 	return answers, nil
 }
 
-func appendTagKeys(keys []refindex.Key, proposal *decision.Proposal, member block.MemberID) []refindex.Key {
-	for _, tag := range proposal.ComputeTags(member) {
+// listTagKeys returns the keys of the verdicts that members may give.
+func listTagKeys(proposal *decision.Proposal, members []block.MemberID) []refindex.Key {
+	keys := make([]refindex.Key, 0, 2*len(members)+1)
+	for member, tag := range proposal.IterateTags(members) {
 		keys = append(keys, refindex.GetTagKey(member, &tag))
 	}
 	return keys

@@ -18,11 +18,7 @@ type lookup struct {
 }
 
 func newLookup(searched *row, members ...block.MemberID) lookup {
-	result := lookup{row: searched, members: members}
-	for _, member := range members {
-		result.keys = appendTagKeys(result.keys, searched.proposal, member)
-	}
-	return result
+	return lookup{row: searched, members: members, keys: listTagKeys(searched.proposal, members)}
 }
 
 func (l lookup) listTagBits() []uint64 {

@@ -160,7 +160,16 @@ func (c ownChain) visitRecords(
 	includesContent bool,
 	visit func(*record) error,
 ) error {
-	for selected := (selection{listed: slices.Compact(sequences)}); !selected.isEmpty(); {
+	return c.visitSelected(ctx, selection{listed: slices.Compact(sequences)}, includesContent, visit)
+}
+
+func (c ownChain) visitSelected(
+	ctx context.Context,
+	selected selection,
+	includesContent bool,
+	visit func(*record) error,
+) error {
+	for !selected.isEmpty() {
 		records, next, err := c.readNext(ctx, &selected, includesContent)
 		for i := 0; i < len(records) && err == nil; i++ {
 			err = visit(records[i])
@@ -171,6 +180,18 @@ func (c ownChain) visitRecords(
 		selected.removeBefore(next)
 	}
 	return nil
+}
+
+// visitListed passes the records of ids to visit, without their content. IsUndisclosed is current only with needsMarks.
+func (c ownChain) visitListed(ctx context.Context, ids []block.ID, needsMarks bool, visit func(*record)) error {
+	ids = slices.SortedFunc(slices.Values(ids), block.ID.Compare)
+	selected := selection{listed: slices.Compact(listSequences(ids)), needsMarks: needsMarks}
+	return c.visitSelected(ctx, selected, false, func(listed *record) error {
+		if _, isListed := slices.BinarySearchFunc(ids, listed.ID, block.ID.Compare); isListed {
+			visit(listed)
+		}
+		return nil
+	})
 }
 
 // listErased returns the erased ones of the records at sequences, which ascend.
@@ -189,6 +210,8 @@ func (c ownChain) listErased(ctx context.Context, sequences []uint64) (erased []
 type selection struct {
 	listed      []uint64
 	first, last uint64
+	// needsMarks is RecordFilter.NeedsDisclosureMarks.
+	needsMarks bool
 }
 
 func (s *selection) isEmpty() bool { return len(s.listed) == 0 && (s.first > s.last || s.last == 0) }
@@ -234,8 +257,13 @@ func (c ownChain) readNext(
 	listed := selected.listed[:min(len(selected.listed), MaxReadRecords)]
 	// The sequencer can read the filter after a cancelled call has returned.
 	filter := sequencer.RecordFilter{
-		FirstSequence: listed[0], LastSequence: listed[len(listed)-1], Sequences: slices.Clone(listed),
-		Limit: MaxReadRecords, IncludesContent: includesContent, OmitsPayload: true,
+		FirstSequence:        listed[0],
+		LastSequence:         listed[len(listed)-1],
+		Sequences:            slices.Clone(listed),
+		Limit:                MaxReadRecords,
+		IncludesContent:      includesContent,
+		OmitsPayload:         true,
+		NeedsDisclosureMarks: selected.needsMarks,
 	}
 	page, err := c.readPage(ctx, filter)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -61,7 +62,7 @@ type tracker struct {
 	// behindSince is the start of the oldest step whose work is not finished, or nil.
 	behindSince atomic.Pointer[time.Time]
 	// isRebuilding is set from the start until a step has finished, or has failed although the node has recovered
-	// and the file is usable. It is set again while the first steps work off a backlog of own records.
+	// and the file and the index are usable. It is set again while the first steps work off a backlog of own records.
 	isRebuilding atomic.Bool
 	warnedAt     time.Time
 }
@@ -96,7 +97,7 @@ func (s *Service) CountLostRecords() uint64 {
 // affect all three nodes at once, and would then stop the appends too.
 func (s *Service) DescribeWait() string {
 	if s.tracker.isRebuilding.Load() {
-		return "the decision states, which lag by " + s.GetLag().Round(time.Second).String()
+		return "the decision states and their index, which lag by " + s.GetLag().Round(time.Second).String()
 	}
 	return ""
 }
@@ -142,7 +143,9 @@ func (t *tracker) run(ctx context.Context) {
 		storeChanged, wasCorrupt := t.store.Changed(), t.database.isCorrupt.Load()
 		hasBacklog, err := t.runStep(ctx)
 		isDiscarded := !wasCorrupt && t.database.isCorrupt.Load()
-		if !isDiscarded && !errors.Is(err, errRecovering) && !errors.Is(err, sequencer.ErrUnavailable) {
+		// A full disk ends the wait for the index, as it does that for the states.
+		isIndexing := errors.Is(err, refindex.ErrBehind) && !errors.Is(err, diskspace.ErrExhausted)
+		if !isDiscarded && !isIndexing && !errors.Is(err, errRecovering) && !errors.Is(err, sequencer.ErrUnavailable) {
 			t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
 		}
 		t.logFailure(err)
@@ -167,7 +170,8 @@ func (t *tracker) run(ctx context.Context) {
 		}
 		isFollowed := t.followerCount.Load() > 0
 		hasRowsLeft := isSweeping || t.isReevaluating && err == nil && !t.replica.IsOverloaded()
-		if hasBacklog || hasRowsLeft || t.database.isCorrupt.Load() || err != nil && (isFollowed || !t.isMatching) {
+		if hasBacklog || hasRowsLeft || t.database.isCorrupt.Load() ||
+			err != nil && (isFollowed || !t.isMatching || isIndexing && t.isRebuilding.Load()) {
 			continue
 		}
 		if !isFollowed {
@@ -197,12 +201,11 @@ func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 		return false, errRecovering
 	}
 	// A step indexes the whole log, which can wait on an overloaded node while no client follows the decisions.
-	if err := t.load(); err != nil || !isFollowed && t.replica.IsOverloaded() {
+	// The node is not ready until the first step has reached the end of the index.
+	isUrgent := isFollowed || t.isRebuilding.Load()
+	if err := t.load(); err != nil || !isUrgent && t.replica.IsOverloaded() {
 		return false, err
 	}
-	// A rebuild that waited for the index would let the node turn ready and unready again.
-	isIncomplete := t.current.position.heads[t.self].Sequence < t.current.initialSequence
-	isUrgent := isFollowed || isIncomplete && t.isRebuilding.Load()
 	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isUrgent)
 	if err == nil && !hasBacklog {
 		t.behindSince.Store(nil)

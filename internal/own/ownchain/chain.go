@@ -72,7 +72,7 @@ type Chain struct {
 	lostContent  sequenceSet
 	recentBodies recentBodies
 	lookahead    lookahead
-	// erasedPages has the pages of blocks with an erasure that no checkpoint has taken yet.
+	// erasedPages has the pages of blocks with an erasure or a mark that no checkpoint has taken yet.
 	erasedPages map[uint64]bool
 	// erasedAhead maps the records of EraseAhead to their Erasure.TagSequence, until their erasure is applied.
 	erasedAhead map[uint64]uint64

@@ -13,7 +13,7 @@ const blockPageSlots = 64
 
 // erasureCensus is what a checkpoint knows about the erased slots of the block index. A sector that has reverted to
 // before an erasure passes its checksums. But no erasure is ever undone, so its page then has fewer erased slots than
-// the census. Its methods are safe for concurrent use.
+// the census. A mark of a disclosure counts like a further erasure. Its methods are safe for concurrent use.
 type erasureCensus struct {
 	file *slotfile.File
 	// lastSequence is the last block that the counts cover.
@@ -38,7 +38,7 @@ func (c erasureCensus) verify(first, last uint64) error {
 			return err
 		}
 		if count < c.pageCounts[page] {
-			return fmt.Errorf("%w: the page at slot %d of %s has %d erased records, expected %d",
+			return fmt.Errorf("%w: the page at slot %d of %s has %d erasures and marks, expected %d",
 				slotfile.ErrCorrupt, page*blockPageSlots, blockFileName, count, c.pageCounts[page])
 		}
 	}
@@ -52,7 +52,11 @@ func (c erasureCensus) countErased(page uint64) (count byte, _ error) {
 		return 0, err
 	}
 	for slot := range slices.Chunk(slots, blockSlotBytes) {
-		if decodeBlockSlot(slot).state == ContentErased {
+		decoded := decodeBlockSlot(slot)
+		if decoded.isDisclosed {
+			count++
+		}
+		if decoded.state == ContentErased {
 			count++
 		}
 	}

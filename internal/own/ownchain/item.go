@@ -36,6 +36,8 @@ const (
 	ItemErasure
 	// ItemLastErasure follows the last ItemErasure of an adoption.
 	ItemLastErasure
+	// ItemDisclosure appends no block. It marks records whose terms salts leave the nodes.
+	ItemDisclosure
 )
 
 // IsNewBlock reports whether the item asks for a block that was never signed.
@@ -76,6 +78,8 @@ type Item struct {
 	ErasedSequences []uint64
 	// TagSequence is the adopted block that has the tags of an ItemErasure, or 0.
 	TagSequence uint64
+	// DisclosedSequences belong to an ItemDisclosure.
+	DisclosedSequences []uint64
 
 	// The remaining fields belong to an ItemRecord.
 	Key KeyDigest
@@ -155,11 +159,10 @@ func (i *Item) Encode() []byte {
 		data[0] |= itemFlagCredential
 		data = header.Credential.AppendEncoding(data)
 	}
-	data = binary.AppendUvarint(data, uint64(len(i.ErasedSequences)))
-	for _, sequence := range i.ErasedSequences {
-		data = binary.AppendUvarint(data, sequence)
-	}
+	data = appendSequences(data, i.ErasedSequences)
 	switch i.Kind {
+	case ItemDisclosure:
+		return appendSequences(data, i.DisclosedSequences)
 	case ItemAdopted:
 		return append(data, header.PreviousHash[:]...)
 	case ItemErasure:
@@ -182,6 +185,21 @@ func (i *Item) Encode() []byte {
 	}
 }
 
+func appendSequences(data []byte, sequences []uint64) []byte {
+	data = binary.AppendUvarint(data, uint64(len(sequences)))
+	for _, sequence := range sequences {
+		data = binary.AppendUvarint(data, sequence)
+	}
+	return data
+}
+
+func readSequences(reader *binenc.Reader, maxCount int) (sequences []uint64) {
+	for range reader.ReadCount("sequence count", maxCount, 1) {
+		sequences = append(sequences, reader.ReadUvarint("sequence", 1, block.MaxSequence))
+	}
+	return sequences
+}
+
 // GetItemKind returns the kind of an encoded item, which must not be empty.
 func GetItemKind(data []byte) ItemKind { return ItemKind(data[0] & itemKindMask) }
 
@@ -190,14 +208,14 @@ func DecodeItem(data []byte) (item Item, err error) {
 	reader := binenc.NewReader(data)
 	flags := reader.ReadUint8("item flags")
 	item.Kind = ItemKind(flags & itemKindMask)
-	if item.Kind > ItemLastErasure {
+	if item.Kind > ItemDisclosure {
 		reader.Failf("item kind %d is unknown", item.Kind)
 	}
 	readHeaderBody(&reader, flags, &item.Header)
-	for range reader.ReadCount("erased sequence count", block.MaxTags, 1) {
-		item.ErasedSequences = append(item.ErasedSequences, reader.ReadUvarint("erased sequence", 1, block.MaxSequence))
-	}
+	item.ErasedSequences = readSequences(&reader, block.MaxTags)
 	switch item.Kind {
+	case ItemDisclosure:
+		item.DisclosedSequences = readSequences(&reader, MaxDisclosedSequences)
 	case ItemAdopted:
 		reader.ReadInto("previous hash", item.Header.PreviousHash[:])
 	case ItemErasure:

@@ -78,6 +78,9 @@ func (c *Chain) rebaseLookahead() error {
 // deriveItem is applyItem for the items whose block depends only on the previous block and on idempotency keys.
 func (c *Chain) deriveItem(item *storedItem) error {
 	ahead := &c.lookahead
+	if item.Kind == ItemDisclosure {
+		return nil
+	}
 	if !item.Kind.IsNewBlock() || item.Header.Credential != nil {
 		return errNotDerivable
 	}

@@ -33,6 +33,9 @@ type Content struct {
 	References []block.ID
 	// ErasedSequences are the records whose erasure an empty block has recorded, unless that block was adopted.
 	ErasedSequences []uint64
+	// HasDisclosureMark is set by an ItemDisclosure. IsUndisclosed, which the sequencer sets, states that the terms salt
+	// of an available record has never left the nodes.
+	HasDisclosureMark, IsUndisclosed bool
 }
 
 func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
@@ -139,6 +142,7 @@ func (c *Chain) readContent(sequence uint64, filter *RecordFilter) (Content, err
 		content.ErasedSequences = item.ErasedSequences
 		return content, nil
 	}
+	content.HasDisclosureMark = slot.isDisclosed
 	content.Key, content.Tags, content.TermsBytes = item.Key, item.Header.Tags, int(item.TermsBytes)
 	for _, pointer := range item.Header.Pointers {
 		if pointer.Kind == block.PointerReference {
@@ -191,6 +195,8 @@ type RecordFilter struct {
 	Limit int
 	// IncludesContent also reads terms and, unless OmitsPayload is set, payloads.
 	IncludesContent, OmitsPayload bool
+	// NeedsDisclosureMarks refuses the read at a node that lacks the end of the log, and with it the latest marks.
+	NeedsDisclosureMarks bool
 }
 
 // RecordPage is one page of a listing.

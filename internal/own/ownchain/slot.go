@@ -32,7 +32,7 @@ func (s ContentState) HasMetadata() bool { return s == ContentAvailable || s == 
 // A block's slot, indexed by sequence, has these little-endian fields:
 //
 //	hash 32, item offset 6, item length 2, item checksum 4, content distance
-//	from the item 4, content length 3, state and hasTagsFlag 1,
+//	from the item 4, content length 3, state and flags 1,
 //	recorded_at in seconds 4, kind checksum 4, slot checksum 4
 const blockSlotBytes = 64
 
@@ -45,10 +45,11 @@ type blockSlot struct {
 	recordedSeconds uint32
 	kindChecksum    uint32
 	hasTags         bool
+	isDisclosed     bool
 }
 
-// hasTagsFlag is a bit of the state's byte.
-const hasTagsFlag = 0x80
+// The flags in the state's byte.
+const hasTagsFlag, isDisclosedFlag = 0x80, 0x40
 
 func (s *blockSlot) encode() []byte {
 	order := binary.LittleEndian
@@ -57,6 +58,9 @@ func (s *blockSlot) encode() []byte {
 	stateByte := uint32(s.state)
 	if s.hasTags {
 		stateByte |= hasTagsFlag
+	}
+	if s.isDisclosed {
+		stateByte |= isDisclosedFlag
 	}
 	data = order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset))
 	data = order.AppendUint32(data, s.contentBytes|stateByte<<24)
@@ -73,7 +77,8 @@ func decodeBlockSlot(data []byte) blockSlot {
 	return blockSlot{
 		hash: block.Hash(data), item: item,
 		contentOffset: item.Offset + int64(order.Uint32(data[44:])), contentBytes: order.Uint32(data[48:]) & (1<<24 - 1),
-		state: ContentState(data[51] &^ hasTagsFlag), hasTags: data[51]&hasTagsFlag != 0,
+		state:   ContentState(data[51] &^ (hasTagsFlag | isDisclosedFlag)),
+		hasTags: data[51]&hasTagsFlag != 0, isDisclosed: data[51]&isDisclosedFlag != 0,
 		recordedSeconds: order.Uint32(data[52:]), kindChecksum: order.Uint32(data[56:]),
 	}
 }

@@ -92,9 +92,9 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 		results:   make([]AppendResult, len(requests)),
 		done:      done,
 	}
-	now := s.executor.Now()
+	now, history := s.executor.Now(), s.getTrackingHistory()
 	for i := range requests {
-		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
+		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now, history)
 	}
 	return batch
 }
@@ -146,8 +146,8 @@ type appender struct {
 	onResolved func(*appendBatch)
 }
 
-// prepareRecord salts and hashes a record on the caller's goroutine.
-func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendRecord, error) {
+// prepareRecord salts and hashes a record on the caller's goroutine. history is from getTrackingHistory.
+func (a *appender) prepareRecord(request *AppendRequest, now time.Time, history *uint64) (appendRecord, error) {
 	metadata := block.Metadata{Kind: request.Kind, RecordedAt: now, EffectiveAt: request.EffectiveAt}
 	if err := validateRequest(request, &metadata); err != nil {
 		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -155,6 +155,9 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendR
 	record, err := block.NewRecord(a.random, metadata, request.Terms, request.Payload)
 	if err != nil {
 		return appendRecord{}, err
+	}
+	if history != nil && len(request.Tags) == 0 {
+		record.Metadata.Salt = bindHistory(record.Metadata.Salt, *history)
 	}
 	record.Metadata.Salt = bindKeyOwner(record.Metadata.Salt, request.KeyOwner)
 	item, content := ownchain.NewRecordItem(a.member, record)

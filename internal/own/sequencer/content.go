@@ -30,12 +30,24 @@ func (s *Sequencer) readContent(id block.ID) (Content, error) {
 	if err := s.checkOwnBlock(id); err != nil {
 		return Content{}, err
 	}
-	return s.chain.ReadContent(id.Sequence, true)
+	content, err := s.chain.ReadContent(id.Sequence, true)
+	s.setUndisclosed(&content)
+	return content, err
 }
 
 // ListRecords returns one page of own blocks, with the guarantee of ReadContent.
 func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error)) {
-	readLinearizably(s, filter.LastSequence, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
+	lastSequence := filter.LastSequence
+	if filter.NeedsDisclosureMarks {
+		lastSequence = 0
+	}
+	readLinearizably(s, lastSequence, done, func() (RecordPage, error) {
+		page, err := s.chain.ListRecords(filter)
+		for i := range page.Records {
+			s.setUndisclosed(&page.Records[i])
+		}
+		return page, err
+	})
 }
 
 // ListLostAround is ownchain.Chain.ListLostAround, with the guarantee of ReadContent.
@@ -264,8 +276,9 @@ func (s *Sequencer) createErasureItems(
 	return items, costBytes, nil
 }
 
-// isBlocklessErasure reports whether proposal is the erasure of a barred member.
-func isBlocklessErasure(proposal *ownchain.Proposal) bool {
+// needsNoSignature reports whether proposal is the erasure of a barred member, or marks disclosures.
+func needsNoSignature(proposal *ownchain.Proposal) bool {
 	item, err := ownchain.DecodeItem(proposal.Items[0])
-	return err == nil && item.Kind == ownchain.ItemErasure && item.TagSequence == 0
+	return err == nil &&
+		(item.Kind == ownchain.ItemErasure && item.TagSequence == 0 || item.Kind == ownchain.ItemDisclosure)
 }

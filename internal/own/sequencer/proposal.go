@@ -233,7 +233,7 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 	if !maySign || !isRotationApplied || p.isRotationUnpublished() || !p.hasSigningKey() {
 		currentKey := p.chain.GetSigningKey(p.chain.Head().Sequence).Key
 		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool {
-			return queued.isAdoption || isBlocklessErasure(queued.Proposal) ||
+			return queued.isAdoption || needsNoSignature(queued.Proposal) ||
 				maySign && isRotationApplied && queued.isRotation() && queued.credential.Key != currentKey
 		})
 		if i < 0 {

@@ -134,6 +134,7 @@ type Sequencer struct {
 	node      *cluster.Node
 	chain     *ownchain.Chain
 	graph     Graph
+	finalized *protocol.Finalized
 	onFailure func(error)
 	// getStoreHead returns the last own block in this node's block store.
 	getStoreHead func() block.ID
@@ -191,7 +192,7 @@ func New(options Options) (*Sequencer, error) {
 	_, finalized := chain.Log().GetFinalized()
 	options.Finalized.Raise(finalized)
 	random := rand.New(rand.NewChaCha8(seed))
-	s := &Sequencer{chain: chain, graph: options.Graph, onFailure: options.OnFailure}
+	s := &Sequencer{chain: chain, graph: options.Graph, finalized: options.Finalized, onFailure: options.OnFailure}
 	s.adoptedSequence = chain.Head().Sequence
 	s.executor = cluster.NewExecutor(options.Loop, cluster.Hooks{
 		OnWake:        func() error { return s.node.Receive() },

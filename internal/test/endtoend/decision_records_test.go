@@ -79,7 +79,7 @@ func TestDecisionByDisclosureNamesItsRecord(t *testing.T) {
 	}
 	checkRecord(d.proposer, id)
 	checkRecord(d.party, approvalID)
-	d.run(d.party, "erase", approvalID)
+	d.run(d.party, "erase", "--abandon", approvalID)
 	checkRecord(d.party, "")
 }
 

@@ -89,6 +89,34 @@ func TestAnsweredRecordWithOrWithoutTermsIsErasableOnceClosed(t *testing.T) {
 	}
 }
 
+func TestAnswerIsFoundAfterAnExportAndAfterARestoreHasLostTheDisclosure(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	d, backupPath := decisionTest{t, organizations[0], organizations[1]}, filepath.Join(t.TempDir(), "backup.tar")
+	id := d.proposer.appendRecord().String()
+	d.run(d.proposer, "backup", backupPath)
+	var exported struct{ Disclosures []json.RawMessage }
+	if err := json.Unmarshal([]byte(d.run(d.proposer, "export", id, "--parts", "terms")), &exported); err != nil {
+		t.Fatal(err)
+	}
+	d.run(d.party, "approve", writeTemporaryFile(t, "disclosure.json", string(exported.Disclosures[0])))
+	for _, isRestored := range []bool{false, true} {
+		if isRestored {
+			d.proposer.restoreAll(backupPath)
+		}
+		d.run(d.proposer, "verdicts", id, "--wait-for", d.party.Name)
+		requireLaceFails(t, "commit or cancel it", "--profile", d.proposer.Profile, "erase", id)
+	}
+}
+
+func TestPartyErasesItsApprovalOnceTheProposalIsClosed(t *testing.T) {
+	d, id, _, approvalID := startDecisionTest(t, nil)
+	requireLaceFails(t, "lace erase --abandon", "--profile", d.party.Profile, "erase", approvalID)
+	d.party.waitForBlock(t, d.run(d.proposer, "commit", id))
+	d.expectText(d.run(d.party, "erase", approvalID), "erased: 1")
+}
+
 func TestOpenProposalThatWasErasedWhileLostIsClosedByItsDisclosure(t *testing.T) {
 	olderPath, newerPath := filepath.Join(t.TempDir(), "older.tar"), filepath.Join(t.TempDir(), "newer.tar")
 	d, id, path, _ := startDecisionTest(t, func(d decisionTest) {

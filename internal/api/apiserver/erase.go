@@ -1,0 +1,145 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// abandonCheckTimeout ends the check of an erasure that must not depend on the graph.
+const abandonCheckTimeout = 2 * barrierTimeout
+
+func (s *recordService) parseErasedIDs(texts []string) ([]block.ID, error) {
+	if err := lacev1.CheckLimit("number of ids", len(texts), lacev1.MaxEraseIDs); err != nil {
+		return nil, err
+	}
+	ids, err := parseIDs("ids", texts)
+	if err == nil && len(ids) == 0 {
+		return nil, newInvalidArgument("ids is empty")
+	}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		err = s.checkOwnBlock(ids[i])
+	}
+	return ids, err
+}
+
+func (s *recordService) CountErasable(
+	ctx context.Context,
+	request *lacev1.CountErasableRequest,
+) (*lacev1.CountErasableResponse, error) {
+	ids, err := s.parseErasedIDs(request.GetIds())
+	if err != nil {
+		return nil, err
+	}
+	available, err := s.decisions.SelectByState(ctx, ids, sequencer.ContentAvailable)
+	return &lacev1.CountErasableResponse{Count: uint32(len(available))}, err
+}
+
+func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
+	ids, err := s.parseErasedIDs(request.GetIds())
+	if err != nil {
+		return nil, err
+	}
+	check, detail := s.checkErasable, ""
+	if request.GetAbandon() {
+		check, detail = s.checkAbandonable, "abandon"
+	}
+	if err := check(ctx, ids); err != nil {
+		return nil, err
+	}
+	// The entry comes first, because an erasure that times out can still take effect.
+	if err := s.logEssentialAccess(ctx, "erase", detail, ids...); err != nil {
+		return nil, err
+	}
+	var syncError error
+	erasedCount, err := await(ctx, func(done func(int, error)) {
+		markSubmitted(ctx)
+		s.Sequencer.EraseRecords(ids, done)
+		syncError = s.accessLog.Sync()
+	})
+	if err != nil {
+		_ = s.logOutcome(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
+		return nil, err
+	}
+	response := &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}
+	if erasedCount < len(ids) {
+		if response.LostIds, err = s.listUnrecordedErasures(ctx, ids); err != nil {
+			return nil, err
+		}
+	}
+	return response, syncError
+}
+
+// listUnrecordedErasures returns those of ids that a restore has lost, unless the chain records their erasure for good.
+func (s *recordService) listUnrecordedErasures(ctx context.Context, ids []block.ID) (unrecorded []string, _ error) {
+	lost, err := s.decisions.SelectByState(ctx, ids, sequencer.ContentLost)
+	if err != nil || len(lost) == 0 {
+		return nil, err
+	}
+	if areRecorded, err := await(ctx, s.Sequencer.CheckLostErasures); areRecorded || err != nil {
+		return nil, err
+	}
+	for _, id := range lost {
+		unrecorded = append(unrecorded, id.String())
+	}
+	return unrecorded, nil
+}
+
+func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {
+	bounded, cancel := context.WithTimeoutCause(ctx, lacev1.WriteTimeout, decisions.ErrCheckTimeout)
+	defer cancel()
+	err := s.decisions.CheckErasable(bounded, decisions.ErasureRequest{
+		IDs: ids, AwaitVerdicts: sync.OnceValue(func() error { return s.awaitVerdicts(bounded) }),
+	})
+	if err == nil || bounded.Err() == nil || ctx.Err() != nil {
+		s.decisions.EndCheck(ids)
+		return err
+	}
+	message := fmt.Sprintf(
+		"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
+	if errors.Is(err, decisions.ErrCheckAdvanced) {
+		message += "; " + lacev1.CheckContinuesHint
+	}
+	return connect.NewError(connect.CodeUnavailable, message)
+}
+
+// awaitVerdicts fails unless the node holds the verdicts that its organization knows of.
+func (s *recordService) awaitVerdicts(ctx context.Context) error {
+	// A sibling's frontier proves nothing on a full disk, since it can be that of another full node.
+	if !s.Space.IsLow() {
+		return s.awaitSiblingFrontier(ctx, selectAllCreators)
+	}
+	remedy := "add space, or erase them regardless with abandon (lace erase --abandon)"
+	if s.Sequencer.Status().HasSiblingWithSpace {
+		remedy = "ask a sibling that has space"
+	}
+	return connect.NewError(connect.CodeUnavailable,
+		"the node is low on disk space and can lack verdicts on these records; "+remedy)
+}
+
+// checkAbandonable refuses only an own proposal that the node finds to be open, which the member can close first.
+func (s *recordService) checkAbandonable(ctx context.Context, ids []block.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, abandonCheckTimeout)
+	defer cancel()
+	defer s.decisions.EndCheck(ids)
+	tryAwaitVerdicts := sync.OnceValue(func() error {
+		_ = s.awaitVerdicts(ctx) // The answers that the node holds still count.
+		return nil
+	})
+	err := s.decisions.CheckErasable(
+		ctx,
+		decisions.ErasureRequest{IDs: ids, AwaitVerdicts: tryAwaitVerdicts, Abandons: true},
+	)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return err
+	}
+	return nil
+}

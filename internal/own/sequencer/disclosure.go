@@ -1,0 +1,69 @@
+package sequencer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// Only a holder of a record's terms salt can answer it. So the erasure of a record whose salt has never left the nodes
+// needs no search for answers, and the log marks a record before that salt leaves.
+//
+// A missing mark proves nothing for a record from before the marks, or from before a restore, which can have lost it. So a
+// record is tracked only in the history of the chain in which it was appended, to which its metadata salt is bound. See
+// journal/disclosure-marks.md.
+
+const (
+	trackingDomain = "lace disclosure tracking"
+	// The binding precedes that of bindKeyOwner, and both leave a salt 160 random bits.
+	trackingEnd    = len(block.Salt{}) - keyOwnerBytes
+	trackingOffset = trackingEnd - 4
+)
+
+// bindHistory returns salt with four bytes replaced by a digest of its start and history.
+func bindHistory(salt block.Salt, history uint64) block.Salt {
+	var input [len(trackingDomain) + trackingOffset + 8]byte
+	data := append(append(input[:0], trackingDomain...), salt[:trackingOffset]...)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(data, history))
+	copy(salt[trackingOffset:trackingEnd], digest[:])
+	return salt
+}
+
+// getTrackingHistory returns the history for the records that are appended now, or nil while a sibling may run a release
+// without marks. It runs on any goroutine. An outdated result only leaves those records untracked.
+func (s *Sequencer) getTrackingHistory() *uint64 {
+	if s.finalized.Get() < protocol.V5 {
+		return nil
+	}
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	return new(s.status.History)
+}
+
+// setUndisclosed completes a record that was just read.
+func (s *Sequencer) setUndisclosed(content *Content) {
+	salt := content.Record.Metadata.Salt
+	content.IsUndisclosed = content.State == ContentAvailable && len(content.Tags) == 0 && !content.HasDisclosureMark &&
+		bindHistory(salt, s.node.History()) == salt
+}
+
+// MarkDisclosed must succeed before the terms salt of a record with Content.IsUndisclosed leaves the node. It appends no
+// block.
+func (s *Sequencer) MarkDisclosed(sequences []uint64, done func(error)) {
+	var items [][]byte
+	for part := range slices.Chunk(sequences, ownchain.MaxDisclosedSequences) {
+		items = append(items, (&ownchain.Item{Kind: ownchain.ItemDisclosure, DisclosedSequences: part}).Encode())
+	}
+	s.startOperation(len(sequences)*8, done, func(request *operation) error {
+		if s.space.isSuspended() {
+			request.fail(newUnavailableError("disk space to record the first disclosure of a record; ask a sibling"))
+		} else {
+			s.proposer.proposeItems(request, items, done)
+		}
+		return nil
+	})
+}

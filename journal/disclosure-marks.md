@@ -1,0 +1,44 @@
+# An erasure that does not search
+
+## Problem
+
+The guard of [bug 167](bugs/167-answered-append-record-erased.md) looked up two tags of every other member, in every index file, for each
+erased record that `Append` had made. On 495 VMs that took 44% of a busy leader's CPU time, and over 1% of the erasures never ended. It cost
+32 ms per record at 66 million blocks. To keep erasures working, the search gave up after 2 s, which was the remainder of that bug.
+
+A verdict's tag is a keyed hash of the member that gives it. So whoever asks "has anyone answered?" needs a hash for each member, however
+good the index is. The only way around it is to know that nobody can have answered.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Filters for each index file | Built too ([reference-index.md](reference-index.md)). The search stays linear in the members, so it serves only as the fallback |
+| A second tag that does not depend on the member | Equal tags would link the answers to one proposal for outsiders, and released nodes send none |
+| The erasure's block cancels the record, without any search | Constant work, but it silently cancels an approved decision where the manual promises a refusal |
+| Ask the access logs whether the record was disclosed | They are not replicated, so one dead node leaves the question open |
+| A bounded set of disclosed intervals in the checkpoint | Scattered disclosures coarsen it until it covers all history |
+| **A mark in the own log before a terms salt leaves the nodes** | Chosen |
+
+Bug 167's entry had rejected the mark for three reasons. What became of them:
+
+1. *Each disclosure becomes a write.* Only the first of a record from `Append`, and an export marks a page in one item. A proposal has a
+   tag, counts as disclosed, and writes nothing more.
+2. *A restore loses marks.* A missing mark counts only in the history of the chain in which the record was appended. Four bytes of the
+   metadata salt are a hash of that history, as eight already were of the key's owner. This needs no stored state, no entry at a restore, and
+   no change of the record's item. It also covers the upgrade: no salt is bound until the organization has finalized it. A watermark
+   entry would have had to precede the first erasure after each restore.
+3. *An application that discloses everything still searches.* True, and inherent in the tags. With a rule it searches only the parties.
+
+The mark is a bit of the block's slot. The census that detects a reverted erasure counts it too.
+
+Records of decisions are cleared by their row in the stored states once that is final. The index is asked only about an open or just closed one.
+
+## Consequences
+
+- The search is never cut short now, since the common erasure no longer depends on the graph. A node that cannot search says `unavailable`,
+  and `abandon` keeps the duty to erase above that. One path replaced three stages and their time limits.
+- A party's copy of an open proposal is guarded like the proposer's record. Before, the party's watch never reported the commit.
+- `abandon` does not override the proposer's own guard. A list of IDs that needs the flag for one silent proposer would otherwise leave
+  other members' funds reserved, although a cancellation is always possible.
+- The first disclosure of an appended record needs a commit, so it is `unavailable` at a follower that has stopped storing the log.
