@@ -84,6 +84,7 @@ func (i *instance) openCore() (err error) {
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process, GraphMemory: &n.graphMemory,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
+		GetCPULoad:      n.cpuLoad.GetLoad,
 		Stages:          &n.stages,
 		UnknownPeerWait: transport.PeerRedialPeriod,
 		PackJobLimit:    coreCount * 3 / 4,

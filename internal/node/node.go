@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/badsector"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/base/cpuload"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -71,6 +72,7 @@ type node struct {
 
 	space     spaceState
 	reads     *readMonitor
+	cpuLoad   cpuload.Meter
 	stages    stagetrace.Recorder
 	traffic   transport.Counters
 	watchdog  eventloop.Watchdog
@@ -145,6 +147,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	// The watcher writes to the data directory, so it ends before the lock does.
 	var watcher sync.WaitGroup
 	watcher.Go(func() { n.watchSpace(ctx) })
+	watcher.Go(func() { n.cpuLoad.Run(ctx, func() {}) })
 	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger) })
 	defer watcher.Wait()
 	defer stopProbes()

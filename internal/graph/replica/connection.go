@@ -46,6 +46,7 @@ type connection struct {
 	isReadingAnchors bool
 	frontiers        frontierLink
 
+	pace        paceLink
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
 

@@ -66,9 +66,10 @@ type ingester struct {
 	// receivedCounts has the blocks received of each creator, with repeats.
 	receivedCounts []uint64
 	// hasExpired has the creators whose last pending ranges did not close in time.
-	hasExpired  map[int]bool
-	hasActivity bool // a range was staged since the last takeActivity
-	hasFailed   bool
+	hasExpired    map[int]bool
+	hasActivity   bool   // a range was staged since the last takeActivity
+	admittedCount uint64 // since the last takeAdmittedCount
+	hasFailed     bool
 	// refusedBytes is the size of the last group that had no space, or 0.
 	refusedBytes int64
 	publishedAt  time.Time // of the last range without a sender
@@ -248,6 +249,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		}
 	}
 	staged.isAdmitted = true
+	in.admittedCount++
 	in.stages.Record(stagetrace.Event{
 		Stage: stagetrace.Verified, Creator: signed.Creator, First: signed.First, Last: signed.Last(),
 		ReadAt: staged.readAt, Sender: in.getSource(staged),
@@ -309,6 +311,11 @@ func (in *ingester) takeActivity() bool {
 	hasActivity := in.hasActivity
 	in.hasActivity = false
 	return hasActivity
+}
+
+func (in *ingester) takeAdmittedCount() (count uint64) {
+	count, in.admittedCount = in.admittedCount, 0
+	return count
 }
 
 func (in *ingester) recordDelivery(staged *stagedRange, isFresh bool, now time.Time) {

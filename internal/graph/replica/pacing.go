@@ -3,11 +3,12 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 const (
-	// rangesPerSecond is the rate of signed ranges that the whole mesh aims at. Every node verifies each of them.
-	rangesPerSecond = 3750
 	// minTicksPerPublication applies in a small mesh, where more ranges would cost CPU time and save little latency.
 	// See journal/small-networks.md.
 	minTicksPerPublication = 3
@@ -27,10 +28,13 @@ const (
 
 // pacing measures the node's load and derives the intervals of ticks and publications from it.
 type pacing struct {
-	// baseInterval is the tick interval of a node that is not saturated.
-	baseInterval time.Duration
-	workDuration time.Duration // of a tick, smoothed
-	endedAt      time.Time
+	// baseInterval is the tick interval at speed 1, and tickInterval that of the organization. A saturated node
+	// takes longer.
+	baseInterval, tickInterval time.Duration
+	speed                      speedControl
+	meshPace                   wire.Pace     // without TickMilliseconds
+	workDuration               time.Duration // of a tick, smoothed
+	endedAt                    time.Time
 
 	// processingDelay is the mean time from when a tick is due until it ends, without its wait for the siblings.
 	// The mean is weighted by time, so a stall counts for all the ranges that it delays.
@@ -51,17 +55,27 @@ func (r *Replica) GetPublishInterval() time.Duration {
 	return time.Duration(r.pacing.publishInterval.Load())
 }
 
-// ComputePublishInterval is GetPublishInterval of a node with the given Options.FlushInterval.
-func ComputePublishInterval(flushInterval time.Duration, activeCreatorCount int) time.Duration {
-	state := pacing{baseInterval: flushInterval}
-	state.setActiveCreators(activeCreatorCount)
-	return time.Duration(state.publishInterval.Load())
+func (p *pacing) initialize(options *Options, now time.Time) {
+	p.baseInterval = options.FlushInterval
+	p.speed = speedControl{getCPULoad: options.GetCPULoad, speed: 1, rangeRate: baseRangeRate, measuredAt: now}
+	if options.GetCPULoad == nil {
+		p.speed.getCPULoad = func() float64 { return 1 }
+	}
+	p.followNeighbors(nil)
+	p.setActiveCreators(0)
+}
+
+// update adjusts all intervals.
+func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
+	p.speed.update(p.getDelay() > unloadedDelay || p.isCatchingUp.Load() || table.HasQueues(now), now)
+	p.followNeighbors(links)
+	p.setActiveCreators(table.CountActiveCreators())
 }
 
 func (p *pacing) setActiveCreators(count int) {
-	affordable := time.Duration(count) * time.Second / rangesPerSecond
-	tickCount := max(int64((affordable+p.baseInterval-1)/p.baseInterval), minTicksPerPublication)
-	p.publishInterval.Store(tickCount * int64(p.baseInterval))
+	affordable := time.Duration(count) * time.Second / time.Duration(p.meshPace.RangeRate)
+	tickCount := max(int64((affordable+p.tickInterval-1)/p.tickInterval), minTicksPerPublication)
+	p.publishInterval.Store(tickCount * int64(p.tickInterval))
 }
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }
@@ -71,13 +85,14 @@ func (p *pacing) isSaturated() bool { return p.getDelay() >= p.baseInterval }
 func (p *pacing) getInterval() time.Duration {
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
 	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.
-	return min(max(stretched, p.baseInterval+p.baseInterval/10), maxStretch*p.baseInterval)
+	return min(max(stretched, p.tickInterval+p.tickInterval/10), maxStretch*p.baseInterval)
 }
 
 // getRouteDelay returns what the node adds to the distances that it advertises.
 func (p *pacing) getRouteDelay() time.Duration { return max(2*(p.getDelay()-unloadedDelay), 0) }
 
-func (p *pacing) recordTick(lateness, work time.Duration, now time.Time) {
+func (p *pacing) recordTick(lateness, work time.Duration, rangeCount uint64, now time.Time) {
+	p.speed.work, p.speed.rangeCount = p.speed.work+work, p.speed.rangeCount+rangeCount
 	const smoothing = 8
 	p.workDuration += (min(work, maxStretch*p.baseInterval) - p.workDuration) / smoothing
 

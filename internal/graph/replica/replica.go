@@ -57,8 +57,11 @@ type Options struct {
 	Verifier block.Verifier
 	Random   *rand.Rand
 	Logger   *slog.Logger
-	// FlushInterval is the time between ticks, each of which sends one frame per link and starts at most one fsync.
+	// FlushInterval is the time between the ticks of a node without spare CPU time. A tick sends at most one frame per
+	// link and starts at most one fsync.
 	FlushInterval time.Duration
+	// GetCPULoad returns a value below 1 while the machine has CPU time to spare. If it is nil, none is spare.
+	GetCPULoad func() float64
 	// PackJobLimit is how many packs are built, and verified, at once. The default is 1.
 	PackJobLimit int
 	// RedundantEntry takes each creator into the organization through two nodes, so that a stalled entry or relay
@@ -166,8 +169,7 @@ func New(options Options) (*Replica, error) {
 func (r *Replica) createComponents() {
 	loop, store, logger, self := r.options.Loop, r.options.Store, r.options.Logger, r.options.Self
 	settings := r.options.Roster.Settings()
-	r.pacing.baseInterval = r.options.FlushInterval
-	r.pacing.setActiveCreators(0)
+	r.pacing.initialize(&r.options, r.startedAt)
 	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.ticker.startTick)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)

@@ -86,7 +86,7 @@ func (r *Replica) sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bo
 	}
 	turns.replay(r.links.open, isSiblings, routingStore{r.view}, r.options.Loop.Now)
 	for _, open := range r.links.open {
-		if open.neighbor.IsSibling() != isSiblings {
+		if open.neighbor.IsSibling() != isSiblings || isTick && r.skipsTick(open, now) {
 			continue
 		}
 		isBusy = r.queueMessages(open, now) || isBusy
@@ -143,7 +143,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.table.SetFetches(fetches)
 	r.table.SetOwnDelay(r.pacing.getRouteDelay(), isLagging)
 	r.table.SelectParents(now)
-	r.pacing.setActiveCreators(r.table.CountActiveCreators())
+	r.pacing.update(r.links.open, r.table, now)
 	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:
 	// the first node's link has no room for the own chain's replication.
 	isInChain := fetches.IsSiblingFetching && r.table.IsCongested(now)
@@ -216,6 +216,8 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.Tick:
 		sender.tickNumber = message.Number
 		return sender.neighbor.Handle(message, now)
+	case *wire.Pace:
+		sender.pace.received = *message
 	case *wire.Probe:
 		sender.isProbed = true
 	case *wire.Report:
@@ -315,6 +317,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 	if recipient.link.IsStandby() && !neighbor.IsSubscriber() && neighbor.CountSubscriptions() == 0 {
 		interval = standbyAdvertiseInterval
 	}
+	r.pacing.sendPace(recipient)
 	hasSent := neighbor.Advertise(routingStore{r.view})
 	if hasSent {
 		recipient.Send(&wire.Clock{Milliseconds: r.server.GetClock(), IsDelayed: neighbor.IsDelayedSibling(now)})

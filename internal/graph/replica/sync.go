@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
@@ -16,7 +18,18 @@ type syncer struct {
 
 	hasUnsyncedBlocks bool
 	isSyncing         bool
-	syncCount         uint64
+	// isStartDeferred means that start was called during the running fsync.
+	isStartDeferred bool
+	syncCount       uint64
+	// startedAt is of the last fsync, and duration of the last one that has ended.
+	startedAt time.Time
+	duration  time.Duration
+}
+
+// getInterval returns the time between fsyncs that leaves the disk mostly to the own log, whose fsyncs delay appends.
+func (s *syncer) getInterval() time.Duration {
+	const intervalPerDuration = 8
+	return intervalPerDuration * s.duration
 }
 
 // start writes the step's groups and starts an fsync unless one is running.
@@ -28,10 +41,10 @@ func (s *syncer) start() {
 		s.onFailure(err)
 		return
 	}
-	if s.isSyncing {
+	if s.isStartDeferred = s.isSyncing; s.isSyncing {
 		return
 	}
-	s.isSyncing, s.hasUnsyncedBlocks = true, false
+	s.isSyncing, s.hasUnsyncedBlocks, s.startedAt = true, false, s.loop.Now()
 	s.stages.Record(stagetrace.Event{Stage: stagetrace.SyncStarted})
 	var isMetadataDue bool
 	var err error
@@ -39,7 +52,7 @@ func (s *syncer) start() {
 		isMetadataDue, err = s.store.SyncLog()
 		s.stages.Record(stagetrace.Event{Stage: stagetrace.SyncEnded})
 	}, func() {
-		s.isSyncing = false
+		s.isSyncing, s.duration = false, s.loop.Now().Sub(s.startedAt)
 		s.syncCount++
 		if err != nil {
 			s.onFailure(err)
@@ -50,7 +63,9 @@ func (s *syncer) start() {
 			s.startMetadataSync()
 		}
 		// A step that ended meanwhile must not wait for the next, which is long on a saturated core.
-		s.start()
+		if s.isStartDeferred {
+			s.start()
+		}
 	})
 }
 

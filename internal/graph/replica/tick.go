@@ -174,9 +174,11 @@ func (t *ticker) finishTick(startedAt time.Time) {
 		isBusy = t.host.sendToLinks(true, true, startedAt) || isBusy
 		isBusy = t.host.sendToLinks(false, true, startedAt) || isBusy
 	}
-	t.syncer.start()
+	if !t.isContinuous || !t.pacing.mayDefer(t.syncer.startedAt, t.syncer.getInterval(), startedAt) {
+		t.syncer.start()
+	}
 	now := t.loop.Now()
-	t.pacing.recordTick(t.trigger.GetLateness(), t.workDuration+now.Sub(startedAt), now)
+	t.pacing.recordTick(t.trigger.GetLateness(), t.workDuration+now.Sub(startedAt), t.ingester.takeAdmittedCount(), now)
 	t.trigger.SetInterval(t.pacing.getInterval())
 	t.workDuration = 0
 	t.scheduleNextStep(isBusy)
@@ -248,6 +250,16 @@ func (r *Replica) HandleReadable(link network.Link) {
 	}
 }
 
+// skipsTick reports that a neighbor ticks more slowly, and takes this tick's messages with a later one's.
+func (r *Replica) skipsTick(recipient *connection, now time.Time) bool {
+	if r.ticker.isContinuous && !recipient.isNearbySibling() &&
+		r.pacing.mayDefer(recipient.pace.tickedAt, r.pacing.getLinkInterval(recipient), now) {
+		return true
+	}
+	recipient.pace.tickedAt = now
+	return false
+}
+
 // sendTick ends a tick's frame. It tells the neighbor when to expect the next, so that it notices a stall.
 func (r *Replica) sendTick(recipient *connection) {
 	neighbor := recipient.neighbor
@@ -257,7 +269,8 @@ func (r *Replica) sendTick(recipient *connection) {
 	}
 	var tick wire.Tick
 	if isDue {
-		tick.NextMilliseconds = uint64(min(r.pacing.getInterval().Milliseconds()+1, wire.MaxTickMilliseconds))
+		interval := max(r.pacing.getInterval(), r.pacing.getLinkInterval(recipient))
+		tick.NextMilliseconds = uint64(min(interval.Milliseconds()+1, wire.MaxTickMilliseconds))
 	}
 	if neighbor.IsSibling() {
 		tick.Number = r.ticker.number

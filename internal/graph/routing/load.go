@@ -36,6 +36,7 @@ type load struct {
 	blocksPerSecond    float64
 	rateSamples        [rateSampleCount]float64 // newest first
 	activeCreatorCount int
+	recentCreatorCount int // of those with a live commit since measuredAt
 	unreadAt           time.Time
 
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
@@ -74,7 +75,9 @@ func ComputeLiveGap(blocksPerSecond float64) uint64 {
 func (t *Table) GetMeshRate() float64 { return t.load.blocksPerSecond }
 
 // CountActiveCreators returns how many creators have recently published.
-func (t *Table) CountActiveCreators() int { return t.load.activeCreatorCount }
+func (t *Table) CountActiveCreators() int {
+	return max(t.load.activeCreatorCount, t.load.recentCreatorCount)
+}
 
 // HasBacklog reports that a sibling, or most peers, are ahead by more than subscriptions deliver.
 func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
@@ -167,7 +170,7 @@ func (t *Table) updateActiveCreatorCount() {
 		}
 		creator.measuredSequence, creator.inflowCount = creator.committed, 0
 	}
-	t.load.activeCreatorCount = max(count, t.load.activeCreatorCount-1)
+	t.load.activeCreatorCount, t.load.recentCreatorCount = max(count, t.load.activeCreatorCount-1), 0
 }
 
 // maxSiblingFetchWait is how long after the last sign of a backlog a sibling's fetch keeps subscriptions suspended.

@@ -127,6 +127,9 @@ func (t *Table) updateCongestion(now time.Time) {
 	}
 }
 
+// HasQueues reports that the node's links are congested, or are about to be.
+func (t *Table) HasQueues(now time.Time) bool { return t.IsCongested(now) || t.isQueueForming(now) }
+
 // isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
 func (t *Table) isQueueForming(now time.Time) bool {
 	isDelayed := func(neighbor *Neighbor) bool {

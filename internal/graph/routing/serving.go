@@ -15,7 +15,13 @@ type Store interface {
 }
 
 // RecordCommit reports that a creator's chain is committed up to last.
-func (t *Table) RecordCommit(index int, last uint64) { t.creators[index].committed = last }
+func (t *Table) RecordCommit(index int, last uint64) {
+	creator := &t.creators[index]
+	if creator.committed == creator.measuredSequence {
+		t.load.recentCreatorCount++
+	}
+	creator.committed = last
+}
 
 // Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
 // range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.

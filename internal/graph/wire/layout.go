@@ -7,7 +7,9 @@ const (
 	// MaxMemberCount limits the entries of Members, Progress and Routes, and
 	// the members announced on one link.
 	MaxMemberCount = 1 << 14
-	// MaxTickMilliseconds limits Tick.NextMilliseconds.
+	// MaxPaceDistance limits Pace.Distance. It exceeds the diameter of the mesh, counting links between siblings.
+	MaxPaceDistance = 12
+	// MaxTickMilliseconds limits Tick.NextMilliseconds and Pace.TickMilliseconds.
 	MaxTickMilliseconds = 10_000
 	// maxClockMilliseconds, 34 years, keeps differences of clocks within a time.Duration.
 	maxClockMilliseconds = 1 << 40
@@ -70,6 +72,7 @@ const (
 	typeSecondHolderQuery
 	// The types from here on exist from protocol.V5.
 	typeDurableHeads
+	typePace
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -85,6 +88,7 @@ var constructors = [...]func() Message{
 	typeBalances:          func() Message { return new(Balances) },
 	typeProbe:             func() Message { return new(Probe) },
 	typeReport:            func() Message { return new(Report) },
+	typePace:              func() Message { return new(Pace) },
 	typeTick:              func() Message { return new(Tick) },
 	typeClock:             func() Message { return new(Clock) },
 	typeSubscribe:         func() Message { return new(Subscribe) },
@@ -120,6 +124,7 @@ func (*Heads) messageType() byte           { return typeHeads }
 func (*Balances) messageType() byte        { return typeBalances }
 func (*Probe) messageType() byte           { return typeProbe }
 func (*Report) messageType() byte          { return typeReport }
+func (*Pace) messageType() byte            { return typePace }
 func (*Tick) messageType() byte            { return typeTick }
 func (*Clock) messageType() byte           { return typeClock }
 func (*Subscribe) messageType() byte       { return typeSubscribe }
@@ -211,6 +216,12 @@ func (m *Report) code(c *codec) {
 func (m *Tick) code(c *codec) {
 	c.CodeInteger(&m.Number)
 	c.CodeBounded(&m.NextMilliseconds, MaxTickMilliseconds, "time to the next frame")
+}
+
+func (m *Pace) code(c *codec) {
+	c.CodeBounded(&m.TickMilliseconds, MaxTickMilliseconds, "time between frames")
+	c.CodeInteger(&m.RangeRate)
+	c.CodeBounded(&m.Distance, MaxPaceDistance, "distance of the rate")
 }
 
 func (m *Clock) code(c *codec) {

@@ -110,6 +110,15 @@ type Tick struct {
 	NextMilliseconds uint64
 }
 
+// Pace says how much traffic the sender has CPU time for. It holds until the next.
+type Pace struct {
+	// TickMilliseconds is the time between the frames that the sender takes.
+	TickMilliseconds uint64
+	// RangeRate is the lowest number of ranges per second that a node of the mesh is known to take, and Distance the
+	// number of links to that node.
+	RangeRate, Distance uint64
+}
+
 // Clock accompanies an advertisement or follows a Pack. The receiver derives from it how long the link's queues are.
 type Clock struct {
 	// Milliseconds is the time since the sender started.

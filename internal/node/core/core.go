@@ -63,6 +63,7 @@ type Options struct {
 	ReplicaRandom  *rand.Rand
 	Verifier       block.Verifier
 	FlushInterval  time.Duration
+	GetCPULoad     func() float64
 	PackJobLimit   int
 	RedundantEntry bool
 	Stages         *stagetrace.Recorder
@@ -158,6 +159,7 @@ func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Repli
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: c.Store, Finalized: c.Finalized, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,
+		GetCPULoad:   options.GetCPULoad,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,
 		IsRestored: datadir.Marks{FS: options.FS, Path: options.Directory}.IsRestored(),

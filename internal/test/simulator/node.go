@@ -134,6 +134,7 @@ func (n *Node) Start() {
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		RedundantEntry:  s.config.RedundantEntry,
+		GetCPULoad:      n.getCPULoad,
 		UnknownPeerWait: unknownPeerWait,
 		OnFailure:       func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
 		UpdatePeers:     n.updatePeers,
@@ -357,4 +358,13 @@ type exposedView struct{ blockstore.View }
 func (v exposedView) ReadSignedRange(id block.ID) (block.Range, error) {
 	stored, err := v.ReadRange(id)
 	return stored.Range, err
+}
+
+// getCPULoad gives the organizations different phases, so that fast and slow ones meet.
+func (n *Node) getCPULoad() float64 {
+	period := n.simulation.config.SpareCPUPeriod
+	if period == 0 || (int(n.simulation.Clock.Elapsed()/period)+int(n.peer.Member[0]))%3 == 0 {
+		return 2
+	}
+	return 0
 }

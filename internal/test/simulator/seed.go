@@ -37,6 +37,7 @@ func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := drawConfig(random)
 	config.Seed, config.Log, config.StartsAtPreviousVersion = seed, log, isMixed
+	config.SpareCPUPeriod = time.Duration(seed%4/2) * 5 * time.Second
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)

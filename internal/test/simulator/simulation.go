@@ -56,6 +56,8 @@ type Config struct {
 	SegmentBytes    int64
 	CheckpointBytes int64
 	RedundantEntry  bool
+	// SpareCPUPeriod, unless it is 0, is how long each node alternately has and lacks CPU time to spare.
+	SpareCPUPeriod time.Duration
 	// StartsAtPreviousVersion limits each node's links to protocol.Previous, until Node.SetVersion.
 	StartsAtPreviousVersion bool
 	// ReplyLossRate is the share of replies that clients do not receive.

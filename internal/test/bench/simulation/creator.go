@@ -18,6 +18,8 @@ import (
 const (
 	// tipCount is the number of tips that a node adds per publication.
 	tipCount = 2
+	// maxPhase spreads the creators' first publications, and so their later ones.
+	maxPhase = 80 * time.Millisecond
 	// maxHubLag makes a run invalid: with more, the visibility times would measure this tool.
 	maxHubLag = time.Second
 )
@@ -30,6 +32,8 @@ type creator struct {
 	random       *rand.Rand
 	record       *result.Client
 	head         block.ID
+	// nextTipPeriod is the first tipInterval of the run in which no block has tips.
+	nextTipPeriod time.Duration
 	// unconfirmed lists the publications that the hub was not yet seen to hold, oldest first.
 	unconfirmed []publication
 }
@@ -60,7 +64,7 @@ const tipInterval = 100 * time.Millisecond
 
 // run publishes once per interval, in a phase of its own, until the workload or ctx ends.
 func (c *creator) run(ctx context.Context) {
-	t, interval := c.simulation.trial, c.simulation.options.PublishInterval
+	t := c.simulation.trial
 	var schedules []*schedule
 	for index := range t.Workload.Streams {
 		if stream := &t.Workload.Streams[index]; stream.Operation == workload.Append {
@@ -70,8 +74,14 @@ func (c *creator) run(ctx context.Context) {
 		}
 	}
 	var appends []scheduledAppend
-	phase := time.Duration(c.random.Int64N(int64(interval)))
-	for at := phase; at < t.Workload.Duration.Duration()+interval && t.Clock.SleepUntil(ctx, at); at += interval {
+	for at := time.Duration(0); at < t.Workload.Duration.Duration(); {
+		interval := c.simulation.getPublishInterval()
+		if at == 0 {
+			interval = 1 + time.Duration(c.random.Int64N(int64(maxPhase)))
+		}
+		if at += interval; !t.Clock.SleepUntil(ctx, at) {
+			return
+		}
 		appends = appends[:0]
 		for _, each := range schedules {
 			appends = each.appendDue(appends, at)
@@ -94,8 +104,9 @@ func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
 			PreviousHash: c.head.Hash,
 			Count:        len(chunk),
 		}
-		for index, scheduled := range chunk {
-			hasTips := index == 0 && at/tipInterval != (at-s.options.PublishInterval)/tipInterval
+		for _, scheduled := range chunk {
+			hasTips := at/tipInterval >= c.nextTipPeriod
+			c.nextTipPeriod = at/tipInterval + 1
 			header := c.buildHeader(scheduled, hasTips, at)
 			signed.Bodies = header.AppendBody(signed.Bodies)
 			c.head = header.ID()
@@ -135,7 +146,11 @@ func (c *creator) buildHeader(scheduled scheduledAppend, hasTips bool, now time.
 		}
 	}
 	for tipIndex := 0; hasTips && tipIndex < tipCount; tipIndex++ {
-		if target, isFound := targets.drawTarget(c.random, now-c.simulation.options.PublishInterval, now); isFound {
+		if target, isFound := targets.drawTarget(
+			c.random,
+			now-max(c.simulation.getPublishInterval(), c.simulation.options.FlushInterval),
+			now,
+		); isFound {
 			addPointer(&header, block.Pointer{ID: target, Kind: block.PointerTip})
 		}
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -23,6 +24,7 @@ func (h *linkHandler) HandleOpen(link network.Link) {
 		hasOutput: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	h.adapters.Store(link, adapter)
+	adapter.tickInterval.Store(int64(s.options.FlushInterval))
 	go adapter.runSender()
 	s.hub.HandleOpen(adapter)
 	adapter.readFrames()
@@ -50,6 +52,8 @@ type linkAdapter struct {
 	paths      []path // by organization
 	hasOutput  chan struct{}
 	closed     chan struct{}
+	// tickInterval is that of the real node. The simulated members are taken to tick as fast.
+	tickInterval atomic.Int64
 
 	// queueMutex guards what the hub's loop accesses.
 	queueMutex sync.Mutex
@@ -81,6 +85,8 @@ func (l *linkAdapter) Send(frame []byte) {
 	l.wakeSender()
 }
 
+func (l *linkAdapter) getTickInterval() time.Duration { return time.Duration(l.tickInterval.Load()) }
+
 func (l *linkAdapter) wakeSender() {
 	select {
 	case l.hasOutput <- struct{}{}:
@@ -111,7 +117,7 @@ func (l *linkAdapter) Receive() []byte {
 	return frame
 }
 
-// runSender sends at most one frame per flush interval, as a node does, until the link closes.
+// runSender sends at most one frame per tick, as a node does, until the link closes.
 func (l *linkAdapter) runSender() {
 	for {
 		select {
@@ -122,7 +128,7 @@ func (l *linkAdapter) runSender() {
 		if l.sendDueMessages() {
 			l.wakeSender()
 		}
-		time.Sleep(l.simulation.options.FlushInterval)
+		time.Sleep(l.getTickInterval())
 	}
 }
 
@@ -138,7 +144,7 @@ func (l *linkAdapter) sendDueMessages() (isHolding bool) {
 	}
 
 	// The hold times already include the mean wait for the next frame.
-	cutoff := time.Now().Add(l.simulation.options.FlushInterval / 2)
+	cutoff := time.Now().Add(l.getTickInterval() / 2)
 	var frame []byte
 	heldBytes := 0
 	l.held = slices.DeleteFunc(l.held, func(message timedBytes) bool {

@@ -34,7 +34,7 @@ func (l *linkAdapter) holdMessages(frame timedBytes) {
 func (l *linkAdapter) classifyOutbound(message wire.Message) (holdTime time.Duration, isSent bool) {
 	switch message := message.(type) {
 	case *wire.Range:
-		return l.paths[l.simulation.trial.Organizations[message.Range.Creator]].holdTime, true
+		return l.paths[l.simulation.trial.Organizations[message.Range.Creator]].getHoldTime(l.getTickInterval()), true
 	case *wire.Progress, *wire.Heads, *wire.State, *wire.DocumentOffer, *wire.Report:
 		// An advertisement must not overtake the ranges that it covers.
 		return l.simulation.paths.maxDelay, true
@@ -67,6 +67,8 @@ func (l *linkAdapter) filterMessages(frame []byte) (kept []byte) {
 		switch message := message.(type) {
 		case *wire.Members:
 			l.announceRoutes(message.IDs)
+		case *wire.Pace:
+			l.tickInterval.Store(int64(time.Duration(message.TickMilliseconds) * time.Millisecond))
 		case *wire.Routes:
 			encoding = wire.Append(nil, protocol.Current, l.followRoutes(message))
 		case *wire.Range:

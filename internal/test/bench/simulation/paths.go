@@ -4,12 +4,14 @@ import (
 	"math"
 	"time"
 
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
 const (
-	// relayDelay is the time that a range spends inside a simulated organization.
-	relayDelay  = 15 * time.Millisecond
+	// relayDelay is the time that a range spends inside a simulated organization at the default tick interval: half of
+	// that interval, and the work of a tick.
+	relayDelay  = replica.DefaultFlushInterval/2 + 5*time.Millisecond
 	unreachable = time.Duration(math.MaxInt64 / 4)
 )
 
@@ -19,6 +21,8 @@ type pathTable struct {
 	peers    map[int][]workload.Edge
 	// delays[creator][organization] is the time from a publication until the organization relays it.
 	delays [][]time.Duration
+	// hopCounts[creator][organization] is the number of links on that path.
+	hopCounts [][]int
 	// maxDelay is the longest finite delay.
 	maxDelay time.Duration
 }
@@ -26,8 +30,8 @@ type pathTable struct {
 func newPathTable(w *workload.Workload, peers map[int][]workload.Edge) *pathTable {
 	p := &pathTable{workload: w, peers: peers}
 	for creator := range w.OrganizationCount {
-		delays := p.computeDelays(creator)
-		p.delays = append(p.delays, delays)
+		delays, hopCounts := p.computeDelays(creator)
+		p.delays, p.hopCounts = append(p.delays, delays), append(p.hopCounts, hopCounts)
 		for _, delay := range delays {
 			if delay != unreachable {
 				p.maxDelay = max(p.maxDelay, delay)
@@ -41,8 +45,8 @@ func (p *pathTable) getHopDelay(from, to int) time.Duration {
 	return p.workload.Network.RoundTrip(from, to)/2 + relayDelay
 }
 
-func (p *pathTable) computeDelays(creator int) []time.Duration {
-	delays := make([]time.Duration, p.workload.OrganizationCount)
+func (p *pathTable) computeDelays(creator int) (delays []time.Duration, hopCounts []int) {
+	delays, hopCounts = make([]time.Duration, p.workload.OrganizationCount), make([]int, p.workload.OrganizationCount)
 	for i := range delays {
 		delays[i] = unreachable
 	}
@@ -51,12 +55,12 @@ func (p *pathTable) computeDelays(creator int) []time.Duration {
 		for _, edge := range p.peers[queue[0]] {
 			delay := delays[edge.First] + p.getHopDelay(edge.First, edge.Second)
 			if delay < delays[edge.Second] {
-				delays[edge.Second] = delay
+				delays[edge.Second], hopCounts[edge.Second] = delay, hopCounts[edge.First]+1
 				queue = append(queue, edge.Second)
 			}
 		}
 	}
-	return delays
+	return delays, hopCounts
 }
 
 // path describes one creator as seen from a simulated member, on its link to a real organization.
@@ -65,10 +69,16 @@ type path struct {
 	distance time.Duration
 	// holdTime is the part of distance that has not passed when the hub has a range.
 	holdTime time.Duration
+	// relayCount is the number of relays in holdTime.
+	relayCount int
 	// isViaLink means that the simulated member takes the creator from the real organization, as long as that
 	// advertises a distance of at most maxLinkDistance. Beyond it, another peer is nearer.
 	isViaLink       bool
 	maxLinkDistance time.Duration
+}
+
+func (p *path) getHoldTime(tickInterval time.Duration) time.Duration {
+	return max(0, p.holdTime-time.Duration(p.relayCount)*(replica.DefaultFlushInterval-tickInterval)/2)
 }
 
 // listPaths returns the path of each creator, by organization.
@@ -98,6 +108,9 @@ func (p *pathTable) listPaths(simulated, running int) []path {
 			holdTime:        min(p.maxDelay, max(0, delays[simulated]-p.getHubDelay(creator))),
 			isViaLink:       parent == running,
 			maxLinkDistance: alternative - p.getHopDelay(running, simulated) + routeTolerance,
+		}
+		if paths[creator].relayCount = p.hopCounts[creator][simulated]; p.workload.Running.Contains(creator) {
+			paths[creator].relayCount = max(0, paths[creator].relayCount-1)
 		}
 		if creator == running {
 			paths[creator].isViaLink, paths[creator].maxLinkDistance = true, unreachable

@@ -65,8 +65,6 @@ type Simulation struct {
 // Start opens the hub and starts to dial the real nodes.
 func Start(options Options) (*Simulation, error) {
 	options.FlushInterval = cmp.Or(options.FlushInterval, replica.DefaultFlushInterval)
-	publishInterval := replica.ComputePublishInterval(options.FlushInterval, options.Trial.Workload.OrganizationCount)
-	options.PublishInterval = cmp.Or(options.PublishInterval, publishInterval)
 	w := options.Trial.Workload
 	s := &Simulation{
 		options: options, trial: options.Trial, paths: newPathTable(w, options.Peers), loop: eventloop.Start(),
@@ -98,6 +96,7 @@ func (s *Simulation) openHub() (err error) {
 		Store: s.store, Roster: t.Roster, Self: network.Peer{Member: t.MemberIDs[t.Workload.ListSimulated()[0]]},
 		Verifier: s.verifier, Random: t.Workload.NewRandom("hub"),
 		FlushInterval: s.options.FlushInterval, PackJobLimit: runtime.GOMAXPROCS(0),
+		GetCPULoad:         func() float64 { return 0 },
 		OnFailure:          func(err error) { t.Findings.AddInvalid("the simulated members have stopped: %v", err) },
 		OnMembershipChange: func() {},
 	})
@@ -107,6 +106,11 @@ func (s *Simulation) openHub() (err error) {
 	// The hub has no siblings to recover from.
 	s.hub.OverrideRecovery()
 	return nil
+}
+
+// getPublishInterval follows the real nodes, which tell the hub their pace.
+func (s *Simulation) getPublishInterval() time.Duration {
+	return cmp.Or(s.options.PublishInterval, s.hub.GetPublishInterval())
 }
 
 // startNode starts the transport of a simulated node that has real peers.

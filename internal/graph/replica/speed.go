@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// Spare CPU time is spent on shorter intervals, and only where the receivers have it too. Each node derives a speed
+// from its own load, and tells its neighbors what it can take:
+//
+//   - An organization ticks as fast as its slowest node, and writes to a peer no faster than that peer ticks.
+//   - Every node verifies every range, so the mesh publishes at the lowest rate that any node names.
+//
+// Speed 1 is what every member must sustain, so no neighbor can make a node slower than that. See journal/speed.md.
+const (
+	maxSpeed = 4
+	// baseRangeRate is the number of signed ranges per second that the whole mesh aims at, at speed 1.
+	baseRangeRate = 3750
+	// rangeRateStep rounds the rate, so that it seldom has to spread anew.
+	rangeRateStep = baseRangeRate / 5
+	// maxRangeRateGrowth bounds a node's rate by the one that it has carried: an idle machine says nothing about
+	// what a range costs there.
+	maxRangeRateGrowth = 2
+
+	speedInterval = 500 * time.Millisecond
+	// The speed rises while the machine has CPU time to spare, and the loop is less busy than this.
+	targetLoopShare = 0.45
+)
+
+// speedControl sets a node's speed.
+type speedControl struct {
+	// getCPULoad is Options.GetCPULoad.
+	getCPULoad func() float64
+	speed      float64
+	rangeRate  uint64
+	// work and rangeCount are the totals since measuredAt.
+	measuredAt time.Time
+	work       time.Duration
+	rangeCount uint64
+}
+
+// update adjusts the speed if that is due. isStrained means that the node or its links cannot keep up.
+func (s *speedControl) update(isStrained bool, now time.Time) {
+	elapsed := now.Sub(s.measuredAt).Abs()
+	if elapsed < speedInterval {
+		return
+	}
+	load := max(s.getCPULoad(), s.work.Seconds()/elapsed.Seconds()/targetLoopShare)
+	switch {
+	case isStrained:
+		s.speed /= 2
+	case load > 1:
+		s.speed /= load
+	default:
+		s.speed *= 1 + (1-load)/2
+	}
+	s.speed = min(max(s.speed, 1), maxSpeed)
+	rate := min(s.speed*baseRangeRate, maxRangeRateGrowth*float64(s.rangeCount)/elapsed.Seconds())
+	s.rangeRate = max(uint64(rate)/rangeRateStep*rangeRateStep, baseRangeRate)
+	s.measuredAt, s.work, s.rangeCount = now, 0, 0
+}
+
+// paceLink is the pace of one link.
+type paceLink struct {
+	// received is zero until the neighbor has sent one, which a neighbor of protocol version 4 never does.
+	received, sent wire.Pace
+	tickedAt       time.Time // when a tick last wrote to the link
+}
+
+// followNeighbors derives the organization's tick interval and the mesh's rate of ranges.
+func (p *pacing) followNeighbors(links []*connection) {
+	p.tickInterval = p.getOwnInterval()
+	p.meshPace = wire.Pace{RangeRate: p.speed.rangeRate}
+	for _, open := range links {
+		if open.isNearbySibling() {
+			p.tickInterval = max(p.tickInterval, p.getLinkInterval(open))
+		}
+		// A rate that its node has raised would circulate for ever, but its distance grows with each link. A standby link
+		// advertises too seldom for that.
+		received := open.pace.received
+		if received.Distance == wire.MaxPaceDistance || open.link.IsStandby() {
+			continue
+		}
+		rate, distance := max(received.RangeRate, baseRangeRate), received.Distance+1
+		if cmp.Or(cmp.Compare(rate, p.meshPace.RangeRate), cmp.Compare(distance, p.meshPace.Distance)) < 0 {
+			p.meshPace = wire.Pace{RangeRate: rate, Distance: distance}
+		}
+	}
+}
+
+func (p *pacing) getOwnInterval() time.Duration {
+	interval := time.Duration(float64(p.baseInterval) / p.speed.speed)
+	return min(max(interval.Round(time.Millisecond), time.Millisecond), p.baseInterval)
+}
+
+// getLinkInterval returns the time between the frames that a neighbor takes.
+func (p *pacing) getLinkInterval(open *connection) time.Duration {
+	interval := time.Duration(open.pace.received.TickMilliseconds) * time.Millisecond
+	return min(cmp.Or(interval, p.baseInterval), p.baseInterval)
+}
+
+// mayDefer reports whether the next tick is soon enough for work that is due within interval after previousAt.
+func (p *pacing) mayDefer(previousAt time.Time, interval time.Duration, now time.Time) bool {
+	return now.Sub(previousAt).Abs() <= min(interval, p.baseInterval)-p.getInterval()
+}
+
+// sendPace tells a neighbor of a changed pace.
+func (p *pacing) sendPace(recipient *connection) {
+	current, interval := p.meshPace, p.tickInterval
+	if recipient.neighbor.IsSibling() {
+		interval = p.getOwnInterval() // Siblings would otherwise keep each other at an interval that none needs.
+	}
+	current.TickMilliseconds = uint64(min(interval.Milliseconds(), wire.MaxTickMilliseconds))
+	if recipient.link.IsStandby() {
+		current.RangeRate, current.Distance = 0, 0
+	}
+	if current != recipient.pace.sent {
+		recipient.pace.sent = current
+		recipient.Send(&current)
+	}
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+const fastestInterval = DefaultFlushInterval / maxSpeed
+
+func setCPULoad(load float64, nodes ...*node) {
+	for _, n := range nodes {
+		n.pacing.speed.getCPULoad = func() float64 { return load }
+	}
+}
+
+// runDenseLoad makes an organization publish one block every 2 ms.
+func (m *mesh) runDenseLoad(duration time.Duration, organization int) {
+	for end := m.Elapsed() + duration; m.Elapsed() < end; m.RunFor(2 * time.Millisecond) {
+		m.publish(organization, 1)
+	}
+}
+
+func TestOrganizationTicksAsFastAsItsBusiestNode(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3, 1)
+	expectIntervals := func(expected ...time.Duration) {
+		t.Helper()
+		m.RunFor(10 * time.Second)
+		for index, n := range m.nodes {
+			if interval := n.pacing.tickInterval; interval != expected[index/network.NodeCount] {
+				t.Errorf("%s ticks every %v, expected %v", n.peer, interval, expected[index/network.NodeCount])
+			}
+		}
+	}
+	setCPULoad(0.1, m.nodes...)
+	setCPULoad(1.6, m.getNode(1, 2))
+	expectIntervals(fastestInterval, DefaultFlushInterval, fastestInterval)
+	setCPULoad(0.1, m.getNode(1, 2))
+	expectIntervals(fastestInterval, fastestInterval, fastestInterval)
+	setCPULoad(1.6, m.nodes...)
+	expectIntervals(DefaultFlushInterval, DefaultFlushInterval, DefaultFlushInterval)
+}
+
+func TestBusyMemberGetsNoMoreFramesFromAFastPeer(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3, 1)
+	setCPULoad(0.1, m.nodes[:2*network.NodeCount]...)
+	m.RunFor(10 * time.Second)
+	m.runDenseLoad(time.Second, 0)
+	frameCounts := map[block.MemberID]int{}
+	m.tap = func(from, to network.Peer, _ []byte) {
+		if from.Member == m.members.Members[0].ID {
+			frameCounts[to.Member]++
+		}
+	}
+	m.runDenseLoad(time.Second, 0)
+	fastCount, busyCount := frameCounts[m.members.Members[1].ID], frameCounts[m.members.Members[2].ID]
+	if fastCount < 150 || busyCount > 80 {
+		t.Errorf("the fast member got %d frames in a second and the busy one %d, expected about 200 and 50",
+			fastCount, busyCount)
+	}
+	if failoverCount := m.getNode(2, 0).collectCounters().Failovers; failoverCount > 0 {
+		t.Errorf("the busy member failed over %d times", failoverCount)
+	}
+	m.expectConvergence(200 * time.Millisecond)
+}
+
+func TestMeshPublishesAtTheLowestRateOfItsNodes(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 5, 1)
+	expectRate := func(expected uint64, getOwnRate func(*node) uint64) {
+		t.Helper()
+		for _, n := range m.nodes {
+			// No test can afford the traffic that justifies these rates.
+			n.pacing.speed.rangeRate, n.pacing.speed.measuredAt = getOwnRate(n), n.loop.Now()
+		}
+		for range 40 {
+			for _, n := range m.nodes {
+				n.pacing.speed.measuredAt = n.loop.Now()
+			}
+			m.runLoad(100*time.Millisecond, listIndexes(5)...)
+		}
+		for _, n := range m.nodes {
+			if rate := n.pacing.meshPace.RangeRate; rate != expected {
+				t.Errorf("%s takes the mesh's rate for %d, expected %d", n.peer, rate, expected)
+			}
+		}
+	}
+	for _, lowest := range []uint64{6000, 9000, baseRangeRate, 12_000} {
+		expectRate(lowest, func(n *node) uint64 {
+			if n == m.getNode(3, 1) {
+				return lowest
+			}
+			return maxSpeed * baseRangeRate
+		})
+	}
+}
+
+func TestNeighborCannotSetAPaceOutsideTheLimits(t *testing.T) {
+	t.Parallel()
+	for _, pace := range []wire.Pace{
+		{TickMilliseconds: wire.MaxTickMilliseconds, RangeRate: 1}, {TickMilliseconds: 1, RangeRate: math.MaxUint64},
+	} {
+		m := newMesh(t, 3, 1)
+		for nodeIndex := range network.NodeCount {
+			m.inject(m.getNode(0, nodeIndex), 1, wire.Append(nil, protocol.Current, &pace))
+		}
+		m.runLoad(time.Second, 1)
+		m.expectConvergence(200 * time.Millisecond)
+		for _, n := range m.nodes {
+			if interval := n.GetPublishInterval(); interval != minTicksPerPublication*DefaultFlushInterval {
+				t.Errorf("after %+v, %s publishes every %v", pace, n.peer, interval)
+			}
+		}
+	}
+}
+
+func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
+	// The machine has CPU time for 10,000 ranges per second.
+	var carriedRate uint64
+	control := speedControl{speed: maxSpeed, getCPULoad: func() float64 { return 0.2 + float64(carriedRate)*80e-6 }}
+	now := time.Time{}
+	advance := func() {
+		now, control.rangeCount = now.Add(speedInterval), uint64(float64(carriedRate)*speedInterval.Seconds())
+		control.update(false, now)
+	}
+	if advance(); control.rangeRate != baseRangeRate {
+		t.Errorf("an idle node takes %d ranges per second, expected %d", control.rangeRate, baseRangeRate)
+	}
+	for range 20 {
+		carriedRate = control.rangeRate
+		advance()
+	}
+	if load := control.getCPULoad(); math.Abs(load-1) > 0.1 {
+		t.Errorf("the load is %.2f at %d ranges per second, expected 1", load, carriedRate)
+	}
+}
