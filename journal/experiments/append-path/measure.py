@@ -41,6 +41,8 @@ def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate
     command += ["--poisson", "--rate", rate, "--profile", organization["profile"], "--verify-every", "1000"]
     command += ["--duration", f"{options.duration}s"]
     nodes = organization["nodes"]
+    large = [*command, "--rate", str(options.large_rate), "--payload-bytes", str(4 << 20), "--poisson=false"]
+    large_load = subprocess.Popen(large, stdout=subprocess.PIPE) if options.large_rate else None
     with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
         time.sleep(WARMUP_S)
         start, before = time.time(), [read_counters(node) for node in nodes]
@@ -57,6 +59,8 @@ def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate
     cells = " | ".join("{:4.0f} us {:5.2f} switches {:4.2f} segments {:4.2f} fsyncs".format(*cost) for cost in costs)
     latency = result["ack_ms"]
     print(f"{result['appends_per_s']:6.0f}/s p50 {latency['p50']:5.2f} p99 {latency['p99']:5.1f} | {cells}")
+    if large_load:
+        print("4 MiB records:", json.loads(large_load.communicate()[0])["ack_ms"])
 
 
 @contextlib.contextmanager
@@ -85,6 +89,7 @@ def main() -> None:
     parser.add_argument("rates", nargs="+", help="appends per second; 0 is 256 closed-loop callers")
     parser.add_argument("--duration", type=int, default=5, help="seconds per rate")
     parser.add_argument("--attach", default="", help="command to run for each node, with {pid}, {index}, {monitoring_url}")
+    parser.add_argument("--large-rate", type=int, default=0, help="4 MiB records per second, from another client")
     options = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as directory, start_devnet(options, directory) as organization:
