@@ -30,6 +30,9 @@ const (
 	maxStreamBytes   = lacev1.MaxRequestBytes
 )
 
+// lastStreamOrder gives each stream a sequencer.Batch.Order of its own.
+var lastStreamOrder atomic.Uint64
+
 func (s *recordService) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
 	record, err := s.parseRecord(ctx, request)
 	if err != nil {
@@ -96,6 +99,7 @@ func (s *recordService) describeHead(ctx context.Context) (*lacev1.BatchAppendRe
 }
 
 func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
+	order := lastStreamOrder.Add(1)
 	// Every part weighs at least 1/maxStreamBatches of the window, so completed never blocks the sequencer.
 	window := semaphore.NewWeighted(maxStreamBytes)
 	completed := make(chan *batchPart, maxStreamBatches)
@@ -123,6 +127,9 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 			return err
 		}
 		batch.id, batch.memory = request.GetBatchId(), admission.GetCall(ctx).TakeRequest()
+		if len(request.GetRecords()) > int(request.GetIndependentCount()) {
+			batch.parts[0].order = order
+		}
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
@@ -185,6 +192,7 @@ type appendBatch struct {
 type batchPart struct {
 	batch      *appendBatch
 	firstIndex int
+	order      uint64
 	// refusals has one element per record of the part; a nil one stands for the next of records.
 	refusals []error
 	records  []sequencer.AppendRequest
@@ -255,7 +263,9 @@ func (s *recordService) submitBatch(ctx context.Context, batch *appendBatch, don
 			part.outcomes = outcomes
 			done(part)
 		}
-		submitted = append(submitted, sequencer.Batch{Requests: part.records, Done: complete, Abandoned: ctx.Done()})
+		submitted = append(submitted, sequencer.Batch{
+			Order: part.order, Requests: part.records, Done: complete, Abandoned: ctx.Done(),
+		})
 		part.records = nil
 	}
 	s.Sequencer.AppendBatches(submitted)

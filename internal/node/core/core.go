@@ -75,6 +75,7 @@ type Options struct {
 	Bootstrap       bool
 	PublishInterval time.Duration
 	CheckpointBytes int64
+	StagedBytes     int
 	UnknownPeerWait time.Duration
 }
 
@@ -126,6 +127,7 @@ func Open(options Options) (*Core, error) {
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
+		StagedBytes:     options.StagedBytes,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
 		UnknownPeerWait: options.UnknownPeerWait, Space: options.Space, Finalized: c.Finalized,
 	})

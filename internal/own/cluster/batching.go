@@ -99,7 +99,11 @@ func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
 	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil {
 		return false
 	}
-	isOtherAwaiting := b.siblings.getOther(peer).follower.awaitedIndex >= entries[len(entries)-1].GetIndex()
+	other := b.siblings.getOther(peer)
+	if len(other.follower.staging.stages) > 0 {
+		return false // Its entries may wait for a content.
+	}
+	isOtherAwaiting := other.follower.awaitedIndex >= entries[len(entries)-1].GetIndex()
 	if peer.follower.awaitedIndex >= entries[0].GetIndex() || peer != b.batchedFollower && !isOtherAwaiting {
 		return false
 	}

@@ -49,7 +49,8 @@ type consensus struct {
 	isLastWriteHanging bool
 	hangEndTick        uint64
 
-	syncCount uint64
+	lastStageID uint64
+	syncCount   uint64
 	// writeLatency is the smoothed time of a write, including the wait for a thread.
 	writeLatency time.Duration
 }
@@ -59,6 +60,7 @@ type followerState struct {
 	// awaitedIndex is the last entry that a request at the sibling waits for.
 	awaitedIndex uint64
 	sentProgress clusterwire.Progress
+	staging      outgoingStages
 	// isProbeDue lets the next empty append through, which detects lost entries.
 	isProbeDue       bool
 	lastAppend       sentAppend
@@ -197,6 +199,11 @@ func (c *consensus) send(message *raftpb.Message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgApp && !c.admitAppend(peer, message) {
+		return
+	}
+	if staging := &peer.follower.staging; message.GetType() == raftpb.MsgApp && len(staging.stages) > 0 {
+		staging.heldAppends = append(staging.heldAppends, message)
+		peer.sendHeldAppends()
 		return
 	}
 	wasFlushDue := peer.isFlushDue

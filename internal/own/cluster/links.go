@@ -53,6 +53,7 @@ type connection struct {
 type session struct {
 	isAdmitted bool
 	follower   followerState
+	staged     incomingStages
 	// silentTicks count from its last message, while it leads or follows this node.
 	silentTicks int
 	// confirmedLast is the last entry in its latest answer to this node's recovery, or nil if that was unconfirmed.

@@ -19,6 +19,7 @@
 //	lag.go         a node is ready only while a barrier passes in time
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
 //	balancing.go   a slow leader yields
+//	staging.go     a large content reaches the followers before its entry
 //	pacing.go      overlapping requests share an entry
 //
 // A Node is deterministic. Its methods run on its Executor unless they say otherwise.
@@ -486,11 +487,19 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		n.handleFinalization(peer, report)
 		return nil
 	}
+	if content, isContent := message.(*clusterwire.StagedContent); isContent {
+		return n.handleStagedContent(peer, content)
+	}
 	if !peer.isAdmitted {
 		return nil
 	}
 	peer.silentTicks = 0
 	switch message := message.(type) {
+	case *clusterwire.StagedAppend:
+		return n.handleStagedAppend(peer, message)
+	case *clusterwire.StagingReceipt:
+		peer.handleStagingReceipt(message)
+		return nil
 	case *clusterwire.RecoveryQuery:
 		peer.isAnswerDue, peer.query = true, *message
 		return nil
@@ -651,6 +660,9 @@ func (n *Node) handleLeaderChange(isNewTerm bool) {
 		peer.follower = followerState{}
 		if n.consensus.isLeader() { // A follower repeats its proposals once it has applied the term's first entry.
 			peer.follower.awaitedIndex = n.consensus.termStartIndex
+		}
+		if isNewTerm {
+			peer.staged = incomingStages{}
 		}
 	}
 	n.progress.announcedIndex = 0

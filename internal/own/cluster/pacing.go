@@ -41,12 +41,15 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 	return n.pacer.admitRound(min(delay/roundsPerDelay, maxRoundSpacing), isOverlapping)
 }
 
-// Propose appends an entry to the leader's log, and reports false if Raft has dropped it.
-func (n *Node) Propose(data []byte) bool {
+// Propose appends an entry to the leader's log, and reports false if Raft has dropped it. stageID is the result of
+// StageContent for the entry's whole content, or 0.
+func (n *Node) Propose(data []byte, stageID uint64) bool {
 	if n.consensus.raft.Propose(data) != nil {
 		return false
 	}
-	n.batcher.recordProposal(n.options.Log.Last().Index + 1)
+	index := n.options.Log.Last().Index + 1
+	n.batcher.recordProposal(index)
+	n.siblings.bindStage(stageID, index)
 	return true
 }
 

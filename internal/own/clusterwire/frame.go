@@ -11,7 +11,17 @@ import (
 const (
 	frameEnds byte = iota
 	frameContinues
+	// frameIsBulk exists from protocol.V5. Such a frame is whole, and can arrive between the parts of another.
+	frameIsBulk
 )
+
+// MaxBulkBytes limits the data of a message for EncodeBulkFrame.
+const MaxBulkBytes = network.MaxBulkFrameBytes - 64
+
+// EncodeBulkFrame returns a frame with message for the bulk lane of a link of at least protocol.V5.
+func EncodeBulkFrame(message Message) []byte {
+	return Append([]byte{frameIsBulk}, protocol.V5, message)
+}
 
 // maxReusedBytes bounds the buffer that a FrameWriter keeps.
 const maxReusedBytes = 256 << 10
@@ -66,10 +76,11 @@ func (r *FrameReader) IsContinued() bool { return len(r.continued) > 0 }
 // Read returns the messages that a non-empty frame completes, or none if any of them is malformed.
 func (r *FrameReader) Read(frame []byte) (messages []Message, err error) {
 	marker, data := frame[0], frame[1:]
-	if marker > frameContinues {
-		return nil, fmt.Errorf("frame starts with byte %d, expected %d or %d", marker, frameEnds, frameContinues)
+	isBulk := marker == frameIsBulk && r.Version >= protocol.V5 && len(data) > 0
+	if marker > frameContinues && !isBulk {
+		return nil, fmt.Errorf("a frame of %d bytes cannot start with byte %d", len(frame), marker)
 	}
-	if marker == frameContinues || len(r.continued) > 0 {
+	if !isBulk && (marker == frameContinues || len(r.continued) > 0) {
 		r.continued = append(r.continued, data...)
 		if len(r.continued) > MaxMessageBytes {
 			return nil, fmt.Errorf("continued frame exceeds %d bytes", MaxMessageBytes)

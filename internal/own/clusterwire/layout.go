@@ -54,6 +54,7 @@ var prototypes = []Message{
 	// The types from here on exist from protocol.V5.
 	&Finalization{},
 	&DerivedState{},
+	&StagedContent{}, &StagingReceipt{}, &StagedAppend{},
 }
 
 const version4TypeCount = 32
@@ -180,6 +181,18 @@ func (m *Raft) code(c *binenc.Codec) {
 	if err != nil {
 		c.Input.Failf("Raft message: %v", err)
 	}
+}
+
+func (m *StagedContent) code(c *binenc.Codec) {
+	codeCounters(c, &m.Term, &m.ID)
+	c.CodePrefixed(&m.Data, MaxBulkBytes, "content length")
+}
+
+func (m *StagingReceipt) code(c *binenc.Codec) { codeCounters(c, &m.ID) }
+
+func (m *StagedAppend) code(c *binenc.Codec) {
+	m.Raft.code(c)
+	binenc.CodeList(c, &m.ContentIDs, MaxMessageBytes, c.CodeInteger)
 }
 
 func (m *Proposal) code(c *binenc.Codec) {

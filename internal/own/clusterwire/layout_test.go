@@ -3,6 +3,7 @@ package clusterwire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,6 +57,10 @@ func createSamples() (samples []Message) {
 }
 
 func areEqual(first, second Message) bool {
+	firstStaged, isFirstStaged := first.(*StagedAppend)
+	if secondStaged, isSecondStaged := second.(*StagedAppend); isFirstStaged && isSecondStaged {
+		return areEqual(&firstStaged.Raft, &secondStaged.Raft) && slices.Equal(firstStaged.ContentIDs, secondStaged.ContentIDs)
+	}
 	firstRaft, isFirstRaft := first.(*Raft)
 	secondRaft, isSecondRaft := second.(*Raft)
 	if isFirstRaft && isSecondRaft {

@@ -122,6 +122,21 @@ type StopAnswer struct{ HasPromise, HasVoucher bool }
 // Raft is a message of the Raft library.
 type Raft struct{ Message *raftpb.Message }
 
+// StagedContent is the content of an entry that the leader of Term has yet to propose. Empty Data withdraws it.
+type StagedContent struct {
+	Term, ID uint64
+	Data     []byte
+}
+
+// StagingReceipt reports that the StagedContent with ID has arrived.
+type StagingReceipt struct{ ID uint64 }
+
+// StagedAppend is an append message with the ID of the StagedContent that each entry lacks, or 0 for a whole entry.
+type StagedAppend struct {
+	Raft
+	ContentIDs []uint64
+}
+
 // Proposal asks the leader of Term to append a request of the sender.
 type Proposal struct {
 	Term uint64

@@ -1,6 +1,7 @@
 package ownchain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -98,9 +99,8 @@ type Item struct {
 
 // NewRecordItem returns the item and the content of a block with record.
 func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) {
-	content := make([]byte, 0, 2*saltBytes+len(record.Terms.Content)+len(record.Payload.Content))
-	content = append(append(content, record.Terms.Salt[:]...), record.Payload.Salt[:]...)
-	content = append(append(content, record.Terms.Content...), record.Payload.Content...)
+	terms, payload := &record.Terms, &record.Payload
+	content := bytes.Join([][]byte{terms.Salt[:], payload.Salt[:], terms.Content, payload.Content}, nil)
 	digests := record.Digests(creator)
 	return Item{
 		Kind:            ItemRecord,

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -55,16 +57,8 @@ func (e Extent) Verify(data []byte) error {
 // EncodeData returns the data of an entry whose command and content are the
 // concatenations of the given parts.
 func EncodeData(commandParts, contentParts [][]byte) []byte {
-	commandBytes, contentBytes := sumLengths(commandParts), sumLengths(contentParts)
-	data := make([]byte, 0, commandLengthBytes+commandBytes+contentBytes)
-	data = binary.LittleEndian.AppendUint32(data, uint32(commandBytes))
-	for _, part := range commandParts {
-		data = append(data, part...)
-	}
-	for _, part := range contentParts {
-		data = append(data, part...)
-	}
-	return data
+	length := binary.LittleEndian.AppendUint32(nil, uint32(sumLengths(commandParts)))
+	return bytes.Join(slices.Concat([][]byte{length}, commandParts, contentParts), nil) // Unlike make, it clears nothing.
 }
 
 func sumLengths(parts [][]byte) (total int) {

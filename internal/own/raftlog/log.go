@@ -30,7 +30,8 @@ const (
 	stateFileName = "log.state"
 
 	// cacheBytes bounds the durable entries that stay in memory.
-	cacheBytes = 1 << 20
+	cacheBytes             = 1 << 20
+	maxUnappliedCacheBytes = 32 << 20
 	// cachedEntryOverhead estimates the memory of a cached entry beyond its frame.
 	cachedEntryOverhead = 256
 )
@@ -66,6 +67,8 @@ type Log struct {
 	endOffset        int64
 	durable          Position
 	durableOffset    int64
+	// committedOffset is the latest argument of BeginWrite.
+	committedOffset int64
 	// cache is a suffix of the log that includes every entry that is not durable, and none that is overwritten.
 	cache       []cachedEntry
 	cachedBytes int
@@ -159,10 +162,12 @@ func (l *Log) truncateAfter(index uint64) error {
 	return nil
 }
 
-// trimCache evicts the entries that start before overwrittenEnd, and durable ones beyond cacheBytes.
+// trimCache evicts the entries that start before overwrittenEnd, and durable ones beyond cacheBytes. An entry that is
+// yet to be applied stays up to maxUnappliedCacheBytes.
 func (l *Log) trimCache(overwrittenEnd int64) {
 	for len(l.cache) > 0 && l.cache[0].getEnd() <= l.durableOffset &&
-		(l.cachedBytes > cacheBytes || l.cache[0].prefix.Offset < overwrittenEnd) {
+		(l.cachedBytes > cacheBytes && l.cache[0].getEnd() <= l.committedOffset ||
+			l.cachedBytes > maxUnappliedCacheBytes || l.cache[0].prefix.Offset < overwrittenEnd) {
 		l.cachedBytes -= int(l.cache[0].frameBytes) + cachedEntryOverhead
 		l.cache[0] = cachedEntry{}
 		l.cache = l.cache[1:]

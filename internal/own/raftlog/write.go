@@ -140,6 +140,8 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 	if l.activeWrite != nil {
 		return nil
 	}
+	l.committedOffset = committedOffset
+	l.trimCache(0)
 	overwrites, largeCount := l.takeOverwrites(committedOffset)
 	if !l.HasUnwrittenEntries() && len(overwrites) == 0 {
 		return nil

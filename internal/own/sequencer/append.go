@@ -26,6 +26,7 @@ type appendBatch struct {
 	// signers has the signer of each result that gets a receipt.
 	signers []crypto.Signer
 	done    func([]AppendResult)
+	order   uint64
 }
 
 type appendRecord struct {
@@ -54,7 +55,7 @@ func (s *Sequencer) AppendBatches(batches []Batch) {
 	admitted := make([]*appendBatch, 0, len(batches))
 	for _, batch := range batches {
 		if prepared := s.prepareBatch(batch.Requests, batch.Done); prepared != nil {
-			prepared.operation.abandoned = batch.Abandoned
+			prepared.operation.abandoned, prepared.order = batch.Abandoned, batch.Order
 			admitted = append(admitted, prepared)
 		}
 	}
@@ -313,7 +314,7 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 		a.node.AwaitBarrier(batch.operation, func() error { return a.resolveDuplicates(batch) })
 		return
 	}
-	a.proposer.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) error {
+	pending := a.proposer.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) error {
 		for position, i := range proposed {
 			outcome := &outcomes[position]
 			batch.results[i].ID = outcome.ID
@@ -324,6 +325,7 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 		}
 		return a.resolveDuplicates(batch)
 	})
+	pending.order = batch.order
 }
 
 // resolveDuplicates compares each retry with the original.

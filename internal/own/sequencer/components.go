@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -33,7 +34,10 @@ type clusterNode interface {
 	AwaitLeadership(request cluster.Request, run func() error)
 
 	AdmitEntry(size cluster.EntrySize) bool
-	Propose(data []byte) bool
+	Propose(data []byte, stageID uint64) bool
+	StageContent(parts [][]byte) (id uint64)
+	IsStaged(id uint64) bool
+	DiscardStaged(id uint64)
 	AnnounceEntry(nodeIndex int, index uint64)
 	GetAwaitedIndex(nodeIndex int) uint64
 
@@ -43,6 +47,8 @@ type clusterNode interface {
 	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
 	Send(nodeIndex int, message clusterwire.Message)
 	SendDeferred(nodeIndex int, message clusterwire.Message)
+	MaySendBulk(nodeIndex, byteCount int) bool
+	SendBulk(nodeIndex int, message clusterwire.Message)
 	Broadcast(message clusterwire.Message)
 }
 
@@ -114,11 +120,12 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 		queries:   map[uint64]*pointerQuery{},
 	}
 	s.proposer = &proposer{
-		selfIndex: options.Self.NodeIndex,
-		executor:  s.executor,
-		node:      node,
-		chain:     s.chain,
-		processID: processID,
+		selfIndex:   options.Self.NodeIndex,
+		executor:    s.executor,
+		node:        node,
+		chain:       s.chain,
+		processID:   processID,
+		stagedBytes: cmp.Or(options.StagedBytes, defaultStagedBytes),
 	}
 	reservations := &quotaReservations{
 		getTime:      s.executor.Now,

@@ -21,7 +21,9 @@ type proposer struct {
 	chain     *ownchain.Chain
 	// processID is the origin of this node's proposals.
 	processID uint64
-	maySign   func() bool
+	// stagedBytes is Options.StagedBytes.
+	stagedBytes int
+	maySign     func() bool
 	// hasSigningKey reports whether this node can use the key of the next block.
 	hasSigningKey func() bool
 	// admitProposal reports whether the disks have space for a proposal behind queuedBytes of others.
@@ -37,10 +39,10 @@ type proposer struct {
 	// applied are complete after the current batch of entries.
 	applied []*pendingProposal
 
-	// queue and lastSerials, by origin, belong to the leader's current term.
-	queue       []queuedProposal
-	lastSerials map[uint64]uint64
-	// queuedBytes is the sum of the sizes in queue.
+	// queue and lastSerials, by origin, belong to the leader's current term. staging wait to enter queue.
+	queue, staging []queuedProposal
+	lastSerials    map[uint64]uint64
+	// queuedBytes is the sum of the sizes in both.
 	queuedBytes int64
 	// rotationIndex is the entry of the last rotation that the leader has proposed in its term.
 	rotationIndex uint64
@@ -52,8 +54,10 @@ type pendingProposal struct {
 	term      uint64
 	// isAdoption lets a leader commit its own proposal while it is unconfirmed.
 	isAdoption bool
-	outcomes   []ownchain.Outcome
-	done       func([]ownchain.Outcome) error
+	// order is Batch.Order.
+	order    uint64
+	outcomes []ownchain.Outcome
+	done     func([]ownchain.Outcome) error
 }
 
 func (p *pendingProposal) isAbandoned() bool { return p.operation.IsFinished() }
@@ -64,11 +68,17 @@ type queuedProposal struct {
 	size        int
 	tick        uint64
 	isAdoption  bool
+	// order, unless it is 0, is equal for the proposals that must not pass each other.
+	order uint64
+	// stageID is the ID of the content once its transfer has started, or 0.
+	stageID uint64
 	// credential is that of a rotation, or nil.
 	credential *block.Credential
 }
 
 func (q queuedProposal) isRotation() bool { return q.credential != nil }
+
+func (q queuedProposal) needsOwnEntry() bool { return q.isRotation() || q.stageID != 0 }
 
 // propose calls done with the outcome of each item, unless the operation fails first.
 func (p *proposer) propose(
@@ -113,8 +123,14 @@ func (p *proposer) submit() {
 		p.lastSerial++
 		pending.Origin, pending.Serial = p.processID, p.lastSerial
 		pending.term = p.node.Term()
+		// The margin covers what Size omits, so that all of these fit the bulk lane.
+		if pending.order == 0 && p.isLarge(&pending.Proposal) && pending.Size() <= clusterwire.MaxBulkBytes-64<<10 {
+			pending.Origin = p.getBulkOrigin()
+		}
 		if p.node.IsLeader() {
-			p.enqueue(new(pending.Proposal), p.selfIndex, pending.isAdoption)
+			p.enqueue(queuedProposal{
+				Proposal: new(pending.Proposal), originIndex: p.selfIndex, isAdoption: pending.isAdoption, order: pending.order,
+			})
 		} else {
 			p.forward(pending)
 		}
@@ -125,17 +141,25 @@ func (p *proposer) submit() {
 
 func (p *proposer) forward(pending *pendingProposal) {
 	message := &clusterwire.Proposal{Term: pending.term, Data: ownchain.EncodeEntry(&pending.Proposal)}
-	p.node.Send(p.node.LeaderIndex(), message)
+	leaderIndex := p.node.LeaderIndex()
+	if pending.Origin != p.processID && p.node.MaySendBulk(leaderIndex, len(message.Data)) {
+		p.node.SendBulk(leaderIndex, message)
+	} else {
+		p.node.Send(leaderIndex, message)
+	}
 }
 
-func (p *proposer) enqueue(proposal *ownchain.Proposal, originIndex int, isAdoption bool) {
-	if !p.admitProposal(proposal, p.queuedBytes) {
+func (p *proposer) enqueue(queued queuedProposal) {
+	if !p.admitProposal(queued.Proposal, p.queuedBytes) {
 		return
 	}
-	p.queuedBytes += int64(proposal.Size())
-	p.queue = append(p.queue, queuedProposal{
-		proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption, findRotation(proposal),
-	})
+	queued.size, queued.tick, queued.credential = queued.Size(), p.executor.TickCount(), findRotation(queued.Proposal)
+	p.queuedBytes += int64(queued.size)
+	if p.mustStage(queued) {
+		p.staging = append(p.staging, queued)
+	} else {
+		p.queue = append(p.queue, queued)
+	}
 }
 
 // resend repeats what a closed link to a sibling may have lost, if that sibling leads.
@@ -151,7 +175,7 @@ func (p *proposer) resend(nodeIndex int) {
 }
 
 func (p *proposer) handleLeaderChange() {
-	p.queue, p.queuedBytes, p.lastSerials, p.rotationIndex = nil, 0, nil, 0
+	p.queue, p.staging, p.queuedBytes, p.lastSerials, p.rotationIndex = nil, nil, 0, nil, 0
 	if leaderIndex := p.node.LeaderIndex(); leaderIndex != cluster.NoNode && !p.node.IsLeader() {
 		p.resend(leaderIndex)
 	}
@@ -185,12 +209,13 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 		p.lastSerials = map[uint64]uint64{}
 	}
 	p.lastSerials[proposal.Origin] = proposal.Serial
-	p.enqueue(proposal, nodeIndex, false)
+	p.enqueue(queuedProposal{Proposal: proposal, originIndex: nodeIndex, order: proposal.Origin})
 	return nil
 }
 
 // proposeEntry appends the front of the leader's queue to the log as one entry.
 func (p *proposer) proposeEntry() {
+	p.advanceStaging()
 	// Until a leader has applied its log, it cannot tell whether that ends in a rotation. With an empty chain, it would
 	// also complete a later block with the credential of block 1, whose key may be retired by then.
 	if len(p.queue) == 0 || p.node.AppliedTerm() != p.node.Term() {
@@ -211,7 +236,7 @@ func (p *proposer) proposeEntry() {
 		p.rotationIndex = p.chain.Log().Last().Index + 1
 	}
 	batch[0] = p.completeProposal(batch[0])
-	if p.node.Propose(ownchain.EncodeEntry(batch...)) {
+	if p.node.Propose(ownchain.EncodeEntry(batch...), selected[0].stageID) {
 		clear(selected)
 		p.dropQueued(func(queued queuedProposal) bool { return queued.Proposal == nil })
 	}
@@ -219,8 +244,10 @@ func (p *proposer) proposeEntry() {
 
 func (p *proposer) dropQueued(isDropped func(queuedProposal) bool) {
 	p.queue, p.queuedBytes = slices.DeleteFunc(p.queue, isDropped), 0
-	for _, queued := range p.queue {
-		p.queuedBytes += int64(queued.size)
+	for _, list := range [...][]queuedProposal{p.queue, p.staging} {
+		for _, queued := range list {
+			p.queuedBytes += int64(queued.size)
+		}
 	}
 }
 
@@ -240,8 +267,8 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 			return nil, size
 		}
 		eligible = p.queue[i : i+1]
-	} else if i := slices.IndexFunc(p.queue, queuedProposal.isRotation); i >= 0 {
-		eligible = p.queue[:max(i, 1)] // A rotation is an entry by itself.
+	} else if i := slices.IndexFunc(p.queue, queuedProposal.needsOwnEntry); i >= 0 {
+		eligible = p.queue[:max(i, 1)]
 	}
 	for _, queued := range eligible {
 		if size.ByteCount >= cluster.FullEntryBytes {
@@ -257,11 +284,20 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 func (p *proposer) tick() {
 	const maxQueuedTicks = uint64(requestTimeout / cluster.TickInterval)
 	isExpired := func(queued queuedProposal) bool { return p.executor.TickCount()-queued.tick > maxQueuedTicks }
+	// A transfer that has started completes, so that a retry finds its record however slow the link is.
+	p.staging = slices.DeleteFunc(p.staging, func(queued queuedProposal) bool {
+		return queued.stageID == 0 && isExpired(queued)
+	})
+	for _, queued := range p.queue {
+		if queued.stageID != 0 && isExpired(queued) {
+			p.node.DiscardStaged(queued.stageID)
+		}
+	}
 	p.dropQueued(isExpired)
 }
 
 func (p *proposer) recordOutcome(outcome ownchain.Outcome) {
-	if outcome.Origin != p.processID {
+	if outcome.Origin != p.processID && outcome.Origin != p.getBulkOrigin() {
 		return
 	}
 	i := slices.IndexFunc(p.sent, func(pending *pendingProposal) bool { return pending.Serial >= outcome.Serial })

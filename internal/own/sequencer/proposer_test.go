@@ -18,7 +18,7 @@ type electedNode struct {
 func (n *electedNode) Term() uint64                      { return 2 }
 func (n *electedNode) AppliedTerm() uint64               { return n.appliedTerm }
 func (n *electedNode) AdmitEntry(cluster.EntrySize) bool { return true }
-func (n *electedNode) Propose([]byte) bool {
+func (n *electedNode) Propose([]byte, uint64) bool {
 	n.entryCount++
 	return true
 }
@@ -38,7 +38,8 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 		return proposal
 	}
 	item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true}}
-	p.enqueue(&ownchain.Proposal{Items: [][]byte{item.Encode()}}, f.options.Self.NodeIndex, false)
+	proposal := &ownchain.Proposal{Items: [][]byte{item.Encode()}}
+	p.enqueue(queuedProposal{Proposal: proposal, originIndex: f.options.Self.NodeIndex})
 
 	p.proposeEntry()
 	f.commitRecords(3)

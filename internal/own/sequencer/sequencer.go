@@ -120,6 +120,8 @@ type Options struct {
 	WitnessInterval time.Duration
 	// CheckpointBytes is the growth of the log that starts a checkpoint. The default is 32 MiB.
 	CheckpointBytes int64
+	// StagedBytes is the size from which a request reaches the followers before its entry. The default is 256 KiB.
+	StagedBytes int
 	// Process is shared by the successive Sequencers of one process. nil stands for a new process.
 	Process *cluster.Process
 	// OnFailure is called once, on the loop, when a storage error has stopped

@@ -156,7 +156,7 @@ func (t *spaceTracker) mayAppend() bool {
 // admitProposal reports whether the leader takes a proposal behind queuedBytes of others. One that it drops is sent
 // again to the next leader.
 func (t *spaceTracker) admitProposal(proposal *ownchain.Proposal, queuedBytes int64) bool {
-	if !slices.ContainsFunc(proposal.Contents, func(content []byte) bool { return len(content) > 0 }) {
+	if !hasContent(proposal) {
 		return true
 	}
 	if !t.mayAppend() {

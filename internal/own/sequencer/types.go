@@ -75,6 +75,9 @@ type AppendRequest struct {
 
 // Batch is the arguments of one Append.
 type Batch struct {
+	// Order, unless it is 0, keeps the batch behind the earlier ones with the same value that do not wait for a
+	// referenced block. Otherwise it can pass a large one.
+	Order    uint64
 	Requests []AppendRequest
 	Done     func([]AppendResult)
 	// Abandoned may be nil. Once it is closed, the signing of receipts ends at the next timeout.

@@ -133,6 +133,7 @@ func (n *Node) Start() {
 		Bootstrap:       true,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
+		StagedBytes:     s.config.StagedBytes,
 		RedundantEntry:  s.config.RedundantEntry,
 		GetCPULoad:      n.getCPULoad,
 		UnknownPeerWait: unknownPeerWait,

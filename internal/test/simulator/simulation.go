@@ -55,6 +55,7 @@ type Config struct {
 	MaxClockOffset  time.Duration
 	SegmentBytes    int64
 	CheckpointBytes int64
+	StagedBytes     int
 	RedundantEntry  bool
 	// SpareCPUPeriod, unless it is 0, is how long each node alternately has and lacks CPU time to spare.
 	SpareCPUPeriod time.Duration

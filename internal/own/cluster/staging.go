@@ -1,0 +1,229 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// maxStagedBytes bounds the contents that a follower holds, or is being sent, without their entries.
+const maxStagedBytes = 32 << 20
+
+// The leader stages a large content before it proposes the entry: it sends the content on the bulk lane of each link,
+// which heartbeats and small entries pass, and the follower holds it in memory. The entry then crosses the link without
+// its content. So no transfer delays the ordered log, and the log's format is the same. See journal/large-records.md.
+
+// stage is a content that the leader has sent to one follower.
+type stage struct {
+	id        uint64
+	byteCount int
+	// entryIndex is 0 until the entry is proposed.
+	entryIndex uint64
+	isReceived bool
+}
+
+// outgoingStages is the leader's record of what one follower gets in its term.
+type outgoingStages struct {
+	stages []stage
+	// heldAppends wait, in order, until the follower has the contents of the first.
+	heldAppends []*raftpb.Message
+}
+
+// incomingStages are the contents, by ID, that a follower holds for the leader of its term.
+type incomingStages struct {
+	contents  map[uint64][]byte
+	byteCount int
+}
+
+func (o *outgoingStages) find(id uint64) int {
+	return slices.IndexFunc(o.stages, func(candidate stage) bool { return candidate.id == id })
+}
+
+func (o *outgoingStages) findEntry(entry *raftpb.Entry) int {
+	return slices.IndexFunc(o.stages, func(candidate stage) bool { return candidate.entryIndex == entry.GetIndex() })
+}
+
+func (o *outgoingStages) hasRoom(byteCount int) bool {
+	for _, sent := range o.stages {
+		byteCount += sent.byteCount
+	}
+	return byteCount <= maxStagedBytes
+}
+
+// MaySendBulk reports whether the link to a sibling takes SendBulk for a message with byteCount bytes of data.
+func (n *Node) MaySendBulk(nodeIndex, byteCount int) bool {
+	return n.IsLinked(nodeIndex) && n.GetLinkVersion(nodeIndex) >= protocol.V5 && byteCount <= clusterwire.MaxBulkBytes
+}
+
+// SendBulk is Send on the lane that the messages of Send pass.
+func (n *Node) SendBulk(nodeIndex int, message clusterwire.Message) {
+	n.siblings.get(nodeIndex).sendBulk(clusterwire.EncodeBulkFrame(message))
+}
+
+func (peer *sibling) sendBulk(frame []byte) {
+	if _, queuedBytes := peer.link.QueuedBytes(); queuedBytes > clusterwire.MaxMessageBytes {
+		peer.link.Close(fmt.Errorf("%d bytes of large records are queued for node %d", queuedBytes, peer.nodeIndex))
+	} else {
+		peer.link.SendBulk(frame)
+	}
+}
+
+// StageContent sends the concatenation of parts to the followers that take it, and returns its ID for Propose or
+// DiscardStaged. It returns 0 if those followers have no room for it yet.
+func (n *Node) StageContent(parts [][]byte) (id uint64) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	var receivers []*sibling
+	isAnyFull := false
+	for _, peer := range n.siblings {
+		switch {
+		case !n.MaySendBulk(peer.nodeIndex, byteCount) || n.record.excludes(peer) ||
+			n.consensus.getProgress(peer).State != tracker.StateReplicate:
+		case peer.follower.staging.hasRoom(byteCount):
+			receivers = append(receivers, peer)
+		default:
+			isAnyFull = true
+		}
+	}
+	if len(receivers) == 0 && isAnyFull {
+		return 0
+	}
+	n.consensus.lastStageID++
+	id = n.consensus.lastStageID
+	if len(receivers) > 0 {
+		content := parts[0]
+		if len(parts) > 1 {
+			content = bytes.Join(parts, nil)
+		}
+		frame := clusterwire.EncodeBulkFrame(&clusterwire.StagedContent{Term: n.consensus.term, ID: id, Data: content})
+		for _, peer := range receivers {
+			peer.follower.staging.stages = append(peer.follower.staging.stages, stage{id: id, byteCount: byteCount})
+			peer.sendBulk(frame)
+		}
+	}
+	return id
+}
+
+// IsStaged reports that a follower has the content, or that none will get it before its entry.
+func (n *Node) IsStaged(id uint64) bool {
+	isUnderWay := false
+	for _, peer := range n.siblings {
+		if position := peer.follower.staging.find(id); position >= 0 {
+			if peer.follower.staging.stages[position].isReceived {
+				return true
+			}
+			isUnderWay = true
+		}
+	}
+	return !isUnderWay
+}
+
+// bindStage records that the whole content of the entry at index is the one with id.
+func (all siblings) bindStage(id, index uint64) {
+	for _, peer := range all {
+		if position := peer.follower.staging.find(id); position >= 0 {
+			peer.follower.staging.stages[position].entryIndex = index
+		}
+	}
+}
+
+// DiscardStaged frees a content that will have no entry.
+func (n *Node) DiscardStaged(id uint64) {
+	for _, peer := range n.siblings {
+		if position := peer.follower.staging.find(id); position >= 0 {
+			peer.follower.staging.stages = slices.Delete(peer.follower.staging.stages, position, position+1)
+			n.SendBulk(peer.nodeIndex, &clusterwire.StagedContent{Term: n.consensus.term, ID: id})
+		}
+	}
+}
+
+// sendHeldAppends sends the append messages up to the first with a content that is still under way.
+func (peer *sibling) sendHeldAppends() {
+	staging := &peer.follower.staging
+	isUnderWay := func(entry *raftpb.Entry) bool {
+		position := staging.findEntry(entry)
+		return position >= 0 && !staging.stages[position].isReceived
+	}
+	for len(staging.heldAppends) > 0 && !slices.ContainsFunc(staging.heldAppends[0].GetEntries(), isUnderWay) {
+		peer.send(staging.removeContents(staging.heldAppends[0]))
+		staging.heldAppends = slices.Delete(staging.heldAppends, 0, 1)
+	}
+}
+
+// removeContents replaces the staged contents of message by their IDs. If Raft sends an entry again, it is whole.
+func (o *outgoingStages) removeContents(message *raftpb.Message) clusterwire.Message {
+	staged := &clusterwire.StagedAppend{Raft: clusterwire.Raft{Message: message}}
+	message.Entries = slices.Clone(message.GetEntries())
+	for i, entry := range message.GetEntries() {
+		var id uint64
+		if position := o.findEntry(entry); position >= 0 {
+			data := entry.GetData()[:len(entry.GetData())-o.stages[position].byteCount]
+			message.Entries[i], id = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: data}, o.stages[position].id
+			o.stages = slices.Delete(o.stages, position, position+1)
+		}
+		staged.ContentIDs = append(staged.ContentIDs, id)
+	}
+	return staged
+}
+
+// handleStagedContent answers whatever the node's state, since the leader holds back its entries until then.
+func (n *Node) handleStagedContent(peer *sibling, content *clusterwire.StagedContent) error {
+	peer.outgoing.Add(&clusterwire.StagingReceipt{ID: content.ID})
+	peer.isFlushDue = true
+	held := &peer.staged
+	held.take(content.ID)
+	if len(content.Data) == 0 || !peer.isAdmitted || content.Term != n.consensus.term {
+		return nil
+	}
+	// The leader counts a content only until it has queued the entry, so this limit exceeds maxStagedBytes.
+	if held.byteCount += len(content.Data); held.byteCount > clusterwire.MaxMessageBytes {
+		return fmt.Errorf("%w: more than %d bytes are staged", ErrInvalidMessage, clusterwire.MaxMessageBytes)
+	}
+	if held.contents == nil {
+		held.contents = map[uint64][]byte{}
+	}
+	held.contents[content.ID] = content.Data
+	return nil
+}
+
+func (s *incomingStages) take(id uint64) []byte {
+	content := s.contents[id]
+	delete(s.contents, id)
+	s.byteCount -= len(content)
+	return content
+}
+
+func (peer *sibling) handleStagingReceipt(receipt *clusterwire.StagingReceipt) {
+	if position := peer.follower.staging.find(receipt.ID); position >= 0 {
+		peer.follower.staging.stages[position].isReceived = true
+		peer.sendHeldAppends()
+	}
+}
+
+// handleStagedAppend treats a message as lost if this node has ignored or dropped one of its contents.
+func (n *Node) handleStagedAppend(peer *sibling, message *clusterwire.StagedAppend) error {
+	entries := message.Message.GetEntries()
+	if len(entries) != len(message.ContentIDs) {
+		return fmt.Errorf("%w: %d entries have %d content IDs", ErrInvalidMessage, len(entries), len(message.ContentIDs))
+	}
+	isComplete := true
+	for i, id := range message.ContentIDs {
+		if id != 0 {
+			content := peer.staged.take(id)
+			isComplete = isComplete && content != nil
+			entries[i].Data = bytes.Join([][]byte{entries[i].GetData(), content}, nil)
+		}
+	}
+	if !isComplete || !n.IsParticipating() || n.record.excludes(peer) {
+		return nil
+	}
+	return n.handleRaftMessage(peer, message.Message)
+}
