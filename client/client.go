@@ -41,7 +41,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// FirstNode is the index of the endpoint that is tried first.
 	FirstNode int
-	// IgnoreLeaderHint keeps the client on its current node instead of moving to the Raft leader.
+	// IgnoreLeaderHint keeps the client on its current node instead of moving to the Raft leader, or to a much
+	// nearer node.
 	IgnoreLeaderHint bool
 	// DisableHedging sends each read, watch and append to one node at a time. That takes a third of the traffic
 	// for a watch, but a stall of that node then delays it. See journal/hedged-reads.md.

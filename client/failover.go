@@ -119,8 +119,9 @@ func (c *Client) followLeaderHint(index uint32) {
 	if c.options.IgnoreLeaderHint || len(c.nodes) != clusterSize || index >= clusterSize {
 		return
 	}
-	if c.preferred.Load() != int32(index) && !c.nodes[index].isAvoided(time.Now()) {
-		c.preferred.Store(int32(index))
+	now := time.Now()
+	if selected := c.selectAppendNode(int(index), now); !c.nodes[selected].isAvoided(now) {
+		c.preferred.Store(int32(selected))
 	}
 }
 

@@ -32,6 +32,9 @@ type liveness struct {
 	// siblings includes this node.
 	siblings []*liveness
 	dialer   *dialer.Dialer
+	// readRoundTrip gives the distance of proximity.
+	readRoundTrip func(net.Conn) time.Duration
+	proximity
 
 	// roundTrip is that of the latest TLS handshake, and receivedAt the Unix time of the latest data, in nanoseconds.
 	roundTrip, receivedAt atomic.Int64
@@ -44,7 +47,7 @@ type liveness struct {
 func newLivenesses(nodeCount int, baseTimeout time.Duration) []*liveness {
 	all, shared := make([]*liveness, nodeCount), &dialer.Dialer{ConnectTimeout: baseTimeout}
 	for index := range all {
-		all[index] = &liveness{baseTimeout: baseTimeout, siblings: all, dialer: shared}
+		all[index] = &liveness{baseTimeout: baseTimeout, siblings: all, dialer: shared, readRoundTrip: readMinRoundTrip}
 	}
 	return all
 }
@@ -100,6 +103,7 @@ type monitoredConnection struct {
 	hasReceived bool
 	// promptSince is the end of the last silence that exceeded the base timeout.
 	promptSince time.Time
+	measuredAt  time.Time
 }
 
 func (c *monitoredConnection) Read(buffer []byte) (int, error) {
@@ -124,6 +128,7 @@ func (c *monitoredConnection) Read(buffer []byte) (int, error) {
 func (c *monitoredConnection) recordData(readStart time.Time) {
 	now := time.Now()
 	c.node.receivedAt.Store(now.UnixNano())
+	c.measureDistance(now)
 	if !c.hasReceived || now.Sub(readStart) > c.node.baseTimeout {
 		c.promptSince = now
 	} else if now.Sub(c.promptSince) >= recoveryFactor*c.node.baseTimeout {
