@@ -45,7 +45,7 @@ func (c *Client) BatchAppend(
 	if ctx.Err() != nil {
 		return nil, describeContextError(ctx, nil)
 	}
-	return c.startBatchAppend(request, c.isHedging())(ctx)
+	return c.startBatchAppend(request, false)(ctx)
 }
 
 // StartBatchAppend sends a batch and returns a function that completes it as BatchAppend does, so
@@ -54,18 +54,18 @@ func (c *Client) BatchAppend(
 func (c *Client) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
-	return c.startBatchAppend(request, false)
+	return c.startBatchAppend(request, true)
 }
 
 func (c *Client) startBatchAppend(
-	request *lacev1.BatchAppendRequest, isHedged bool,
+	request *lacev1.BatchAppendRequest, isOrdered bool,
 ) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
 	if len(request.GetRecords()) == 0 { // It asks for the head, which no stream returns.
 		return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
 			return c.LaceServiceClient.BatchAppend(ctx, &lacev1.BatchAppendRequest{})
 		}
 	}
-	call := &appendCall{retry: c.newRetrier(), isHedged: isHedged}
+	call := &appendCall{retry: c.newRetrier(), isHedged: c.isHedging() && !isOrdered, isOrdered: isOrdered}
 	call.start(request.GetRecords())
 	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
 		results, err := call.wait(ctx)
@@ -84,6 +84,8 @@ type appendCall struct {
 	// refusal is set if no node would accept the records.
 	refusal           error
 	isProbe, isHedged bool
+	// isOrdered keeps the call on the stream of the earlier ones.
+	isOrdered bool
 	// attempt is the current one, and hedge its copy at another node, or nil.
 	attempt, hedge *appendAttempt
 	history        writeAttempts
@@ -107,10 +109,16 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 	a.refusal = cmp.Or(a.refusal,
 		lacev1.CheckLimit("number of records", len(a.records), lacev1.MaxBatchRecords),
 		lacev1.CheckLimit("request size in bytes", a.size, lacev1.MaxRequestBytes))
+	if a.isLarge() {
+		a.retry.selectLeader()
+	}
 	if a.refusal == nil {
 		a.send()
 	}
 }
+
+// isLarge reports that the call takes a stream of its own kind, so that no small one waits for its transfer.
+func (a *appendCall) isLarge() bool { return !a.isOrdered && a.size >= targetBatchBytes }
 
 func (a *appendCall) send() { a.attempt = a.startAttempt(a.retry.index) }
 

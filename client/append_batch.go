@@ -72,10 +72,10 @@ func (b *batch) accepts(records []*lacev1.AppendRequest, size int) bool {
 }
 
 // add returns the part of a call's records, and the offset of the first in it.
-func (b *batch) add(records []*lacev1.AppendRequest, size int) (part *batchPart, offset int) {
+func (b *batch) add(records []*lacev1.AppendRequest, size int, isUnordered bool) (part *batchPart, offset int) {
 	b.recordCount += len(records)
 	b.size += size
-	if len(records) == 1 && hasReferences(records) {
+	if len(records) == 1 && (isUnordered || hasReferences(records)) {
 		part = newBatchPart()
 		b.parts = append(b.parts, part)
 		b.independentCount++

@@ -19,6 +19,8 @@ type appendStream struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	wake    chan struct{}
+	// isLarge is set on the stream for large calls, which have no order.
+	isLarge bool
 
 	mutex       sync.Mutex
 	unsent      []*batch
@@ -33,14 +35,19 @@ type appendStream struct {
 	err             error
 }
 
-// getAppendStream returns the node's stream, and opens one if there is none or it has failed.
-func (c *Client) getAppendStream(n *node) *appendStream {
+// getAppendStream returns the node's stream for large calls or for all others, and opens one if there is none or it has
+// failed.
+func (c *Client) getAppendStream(n *node, isLarge bool) *appendStream {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.appends == nil || n.appends.hasFailed() {
+	current, timer := &n.appends, &n.appendTimer
+	if isLarge {
+		current, timer = &n.largeAppends, new(responseTimer) // Their times say nothing about the node.
+	}
+	if *current == nil || (*current).hasFailed() {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
-		s.timer = &n.appendTimer
+		s.timer, s.isLarge = timer, isLarge
 		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
 		s.workers.Go(func() {
 			if err := c.waitUntilUnready(
@@ -51,9 +58,9 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 				s.fail(err)
 			}
 		})
-		n.appends = s
+		*current = s
 	}
-	return n.appends
+	return *current
 }
 
 // enqueue adds records, whose encoded size is size, to an unsent batch. It returns their part, the offset
@@ -77,7 +84,7 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (_ *ba
 		s.unsent = append(s.unsent, b)
 		s.unanswered[b.id] = b
 	}
-	part, offset := b.add(records, size)
+	part, offset := b.add(records, size, s.isLarge)
 	s.unansweredBytes += size
 	s.pacer.recordEnqueue(len(records), time.Now())
 	if isNew || b.isLarge() || !s.isOverlapping() && s.pacer.isComplete() {

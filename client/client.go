@@ -57,8 +57,10 @@ type Client struct {
 	nodes   []*node
 	// preferred is the index of the node for appends, and reader that of the node for hedged reads.
 	preferred, reader atomic.Int32
-	lifetime          context.Context
-	cancel            context.CancelFunc
+	// leader is the node of the latest leader hint, or nil.
+	leader   atomic.Pointer[node]
+	lifetime context.Context
+	cancel   context.CancelFunc
 
 	// attemptSlots maps a procedure to a channel with one element per attempt in progress.
 	attemptSlots sync.Map

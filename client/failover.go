@@ -119,6 +119,7 @@ func (c *Client) followLeaderHint(index uint32) {
 	if c.options.IgnoreLeaderHint || len(c.nodes) != clusterSize || index >= clusterSize {
 		return
 	}
+	c.leader.Store(c.nodes[index])
 	now := time.Now()
 	if selected := c.selectAppendNode(int(index), now); !c.nodes[selected].isAvoided(now) {
 		c.preferred.Store(int32(selected))

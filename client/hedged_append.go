@@ -67,7 +67,7 @@ type appendAttempt struct {
 func (a *appendCall) startAttempt(nodeIndex int) *appendAttempt {
 	c := a.retry.client
 	attempt := &appendAttempt{nodeIndex: nodeIndex, count: len(a.records), startedAt: time.Now()}
-	attempt.stream = c.getAppendStream(c.nodes[nodeIndex])
+	attempt.stream = c.getAppendStream(c.nodes[nodeIndex], a.isLarge())
 	attempt.part, attempt.offset, attempt.queuedBytes = attempt.stream.enqueue(a.records, a.size)
 	return attempt
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -69,5 +70,12 @@ func (c *monitoredConnection) measureDistance(now time.Time) {
 	if now.Sub(c.measuredAt) >= distanceInterval {
 		c.measuredAt = now
 		c.node.distance.Store(int64(c.node.readRoundTrip(c.Conn)))
+	}
+}
+
+// selectLeader moves a large call to the leader, since a follower would have to send it there and receive it again.
+func (r *retrier) selectLeader() {
+	if leader := r.client.leader.Load(); leader != nil && !leader.isAvoided(time.Now()) {
+		r.index = slices.Index(r.client.nodes, leader)
 	}
 }

@@ -70,3 +70,17 @@ func TestClientMeasuresTheDistanceOnLinux(t *testing.T) {
 		t.Errorf("the distance on %s is %v", runtime.GOOS, distance)
 	}
 }
+
+func TestLargeAppendGoesToTheLeaderOnAnotherStream(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.leader.Store(1)
+	api := cluster.newDistantClient(t, [clusterSize]time.Duration{time.Microsecond, time.Second, time.Second})
+	cluster.appendUntil(t, api, 0, 200)
+	earlierCount := cluster.nodes[1].recordCount.Load()
+	if _, err := api.Append(t.Context(), &lacev1.AppendRequest{Payload: make([]byte, targetBatchBytes)}); err != nil {
+		t.Fatal(err)
+	}
+	if count := cluster.nodes[1].recordCount.Load() - earlierCount; count != 1 || api.nodes[1].largeAppends == nil {
+		t.Errorf("the leader has got %d records, expected one on the stream for large calls", count)
+	}
+}

@@ -34,8 +34,8 @@ type node struct {
 
 	appendTimer responseTimer
 
-	mutex   sync.Mutex
-	appends *appendStream
+	mutex                 sync.Mutex
+	appends, largeAppends *appendStream
 	// slowDuration is the duration of the last avoidLonger.
 	slowDuration time.Duration
 }
@@ -117,10 +117,12 @@ func (n *node) isAvoided(now time.Time) bool {
 
 func (n *node) close() {
 	n.mutex.Lock()
-	appends := n.appends
+	streams := [...]*appendStream{n.appends, n.largeAppends}
 	n.mutex.Unlock()
-	if appends != nil {
-		appends.workers.Wait()
+	for _, stream := range streams {
+		if stream != nil {
+			stream.workers.Wait()
+		}
 	}
 	n.prober.transport.CloseIdleConnections()
 }
