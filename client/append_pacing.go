@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A node pays far more for a batch than for a record, so the interval between batches grows with the rate: by
@@ -9,8 +12,8 @@ const (
 	rateWindow        = 100 * time.Millisecond
 	intervalPerRecord = 65 * time.Microsecond
 	maxRateInterval   = 10 * time.Millisecond
-	// While a batch is unanswered, the next also waits for half the node's recent response time, within these bounds.
-	// So a node that slows down gets fewer packets.
+	// While a batch is unanswered, the next also waits for half of what the node's recent response time exceeds its
+	// lowest, within these bounds. So a node that slows down gets fewer packets, but one with distant siblings does not.
 	minOverlapInterval = 2 * time.Millisecond
 	maxOverlapInterval = 40 * time.Millisecond
 )
@@ -22,7 +25,9 @@ type sendPacer struct {
 	current, previous rateSample
 	windowStart       time.Time
 	lastSentAt        time.Time
-	responseTime      time.Duration // smoothed
+	minResponseTime   time.Duration
+	// excessTime is the smoothed response time beyond minResponseTime.
+	excessTime time.Duration
 }
 
 // rateSample describes one rateWindow.
@@ -43,7 +48,8 @@ func (p *sendPacer) recordResults(recordCount int) { p.outstandingCount -= recor
 
 func (p *sendPacer) recordResponseTime(responseTime time.Duration) {
 	const smoothing = 8
-	p.responseTime += (min(responseTime, 2*maxOverlapInterval) - p.responseTime) / smoothing
+	p.minResponseTime = min(cmp.Or(p.minResponseTime, responseTime), responseTime)
+	p.excessTime += (min(responseTime-p.minResponseTime, 2*maxOverlapInterval) - p.excessTime) / smoothing
 }
 
 // isComplete reports whether as many records are outstanding as ever were recently. Callers that wait for one
@@ -56,7 +62,7 @@ func (p *sendPacer) isComplete() bool {
 func (p *sendPacer) getDelay(isOverlapping bool, now time.Time) time.Duration {
 	interval := min(time.Duration(p.previous.recordCount)*intervalPerRecord, maxRateInterval)
 	if isOverlapping {
-		interval = max(interval, min(max(p.responseTime/2, minOverlapInterval), maxOverlapInterval))
+		interval = max(interval, min(max(p.excessTime/2, minOverlapInterval), maxOverlapInterval))
 	} else if p.isComplete() {
 		return 0
 	}

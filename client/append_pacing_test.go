@@ -50,3 +50,17 @@ func TestCallersThatAreAllWaitingAreNotDelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestOverlappingBatchWaitsForASlowNodeButNotForADistantOne(t *testing.T) {
+	var pacer sendPacer
+	for _, phase := range []struct{ responseTime, expectedDelay time.Duration }{
+		{30 * time.Millisecond, minOverlapInterval}, {50 * time.Millisecond, 10 * time.Millisecond},
+	} {
+		for range 200 {
+			pacer.recordResponseTime(phase.responseTime)
+		}
+		if delay := pacer.getDelay(true, pacer.lastSentAt).Round(time.Microsecond); delay != phase.expectedDelay {
+			t.Errorf("response time %v gives a delay of %v, expected %v", phase.responseTime, delay, phase.expectedDelay)
+		}
+	}
+}
