@@ -23,7 +23,7 @@ const (
 type proximity struct {
 	// distance is the lowest round trip of the latest connection in nanoseconds, or 0 if it is unknown.
 	distance atomic.Int64
-	// checkedAt is the Unix time of the latest health check for selectAppendNode, in nanoseconds.
+	// checkedAt is the Unix time, in nanoseconds, of the latest failure or health check for selectAppendNode.
 	checkedAt atomic.Int64
 }
 
@@ -53,8 +53,8 @@ func (c *Client) selectAppendNode(leaderIndex int, now time.Time) int {
 	return leaderIndex
 }
 
-// checkServing reports whether the node has just passed a health check. It starts one if that is due, which also
-// measures the distance.
+// checkServing reports whether the node has passed a health check and has not failed since. It starts one if that is
+// due, which also measures the distance.
 func (n *node) checkServing(now time.Time) bool {
 	checkedAt := &n.liveness.checkedAt
 	if last := checkedAt.Load(); time.Duration(now.UnixNano()-last).Abs() >= nearCheckInterval &&
@@ -62,7 +62,7 @@ func (n *node) checkServing(now time.Time) bool {
 		n.prober.getStatus()
 	}
 	last := cmp.Or(n.prober.readiness.Load(), &readiness{})
-	return last.status == "SERVING" && now.Sub(last.checkedAt) < nearCheckInterval
+	return last.status == "SERVING" && last.checkedAt.UnixNano() >= checkedAt.Load()
 }
 
 // measureDistance follows each read that has returned data.

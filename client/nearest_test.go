@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
@@ -55,11 +57,12 @@ func TestAppendsStayAwayFromANearNodeUntilItPassesAHealthCheck(t *testing.T) {
 	cluster.leader.Store(1)
 	api := cluster.newDistantClient(t, [clusterSize]time.Duration{time.Microsecond, time.Second, time.Second})
 	cluster.appendUntil(t, api, 0, 200)
-	cluster.nodes[0].isUnavailable.Store(true)
-	cluster.appendUntil(t, api, 1, 1)
-	if index := api.selectAppendNode(1, time.Now().Add(time.Hour)); index != 1 {
-		t.Errorf("node %d is selected once it is no longer avoided, expected the leader", index)
+	api.preferred.Store(1)
+	api.nodes[0].recordFailure(t.Context(), connect.NewError(connect.CodeUnavailable, "the node is overloaded"))
+	if index := api.selectAppendNode(1, time.Unix(0, api.nodes[0].liveness.checkedAt.Load())); index != 1 {
+		t.Errorf("node %d is selected after its failure, expected the leader", index)
 	}
+	cluster.appendUntil(t, api, 0, 200)
 }
 
 func TestClientMeasuresTheDistanceOnLinux(t *testing.T) {

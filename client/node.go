@@ -87,6 +87,7 @@ func addBearerToken(token string) connect.ClientInterceptor {
 // recordFailure avoids the node if its connection failed, unless the end of ctx was the cause.
 func (n *node) recordFailure(ctx context.Context, failure error) {
 	n.isUntrusted.Store(isUntrusted(failure))
+	n.liveness.checkedAt.Store(time.Now().UnixNano())
 	if ctx.Err() == nil && isConnectionError(failure) {
 		n.avoid()
 	}
