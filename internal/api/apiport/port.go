@@ -82,10 +82,11 @@ func New(limits Limits, tlsConfig *tls.Config, handler http.Handler, newServer f
 
 func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *tier {
 	created := &tier{
-		server:   server,
-		slots:    make(chan struct{}, connectionCount),
-		accepted: make(chan net.Conn),
-		closed:   make(chan struct{}),
+		server:      server,
+		windowBytes: windowBytes,
+		slots:       make(chan struct{}, connectionCount),
+		accepted:    make(chan net.Conn),
+		closed:      make(chan struct{}),
 	}
 	server.ErrorLog = log.New(errorFilter{cmp.Or(server.ErrorLog, log.Default()), &p.handshakeLog}, "", 0)
 	server.HTTP2 = &http.HTTP2Config{
@@ -146,19 +147,20 @@ func (p *Port) Serve(listener net.Listener) error {
 		}
 		selected := p.selectTier(connection)
 		opened := p.openConnection(connection, selected == p.refused)
-		serving.Go(func() { selected.serve(p.completeHandshake(ctx, opened)) })
+		serving.Go(func() { selected.serve(p.completeHandshake(ctx, opened, selected.windowBytes)) })
 	}
 }
 
 // completeHandshake returns the connection that a tier serves. Its server reports a failed handshake.
-func (p *Port) completeHandshake(ctx context.Context, opened *connection) net.Conn {
+func (p *Port) completeHandshake(ctx context.Context, opened *connection, windowBytes int) net.Conn {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	secured := tls.Server(opened.socket, p.tlsConfig)
 	if secured.HandshakeContext(ctx) != nil || secured.ConnectionState().NegotiatedProtocol != "h2" {
 		return secured
 	}
-	return &streamGate{Conn: secured, connection: opened, remainingBytes: prefaceBytes}
+	output := newUpdateCoalescer(secured, windowBytes)
+	return &streamGate{Conn: secured, connection: opened, remainingBytes: prefaceBytes, output: output}
 }
 
 // selectTier takes a slot for connection.

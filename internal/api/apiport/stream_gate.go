@@ -30,6 +30,7 @@ type streamGate struct {
 	remainingBytes int
 
 	resets resetTranslator
+	output *updateCoalescer
 }
 
 func (g *streamGate) Read(buffer []byte) (count int, err error) {
@@ -59,7 +60,7 @@ func (g *streamGate) Read(buffer []byte) (count int, err error) {
 }
 
 func (g *streamGate) Write(data []byte) (int, error) {
-	return g.Conn.Write(g.resets.translateFrames(data, g.connection.mayRepeatResetCalls()))
+	return g.output.Write(g.resets.translateFrames(data, g.connection.mayRepeatResetCalls()))
 }
 
 // recordServedStream follows the start of each request's handler.

@@ -8,7 +8,8 @@ import (
 
 // tier is an HTTP server, and the net.Listener through which the port hands it connections.
 type tier struct {
-	server *http.Server
+	windowBytes int
+	server      *http.Server
 	// slots has one element per open connection.
 	slots chan struct{}
 
