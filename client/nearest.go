@@ -59,7 +59,7 @@ func (n *node) checkServing(now time.Time) bool {
 	checkedAt := &n.liveness.checkedAt
 	if last := checkedAt.Load(); time.Duration(now.UnixNano()-last).Abs() >= nearCheckInterval &&
 		checkedAt.CompareAndSwap(last, now.UnixNano()) {
-		n.prober.getStatus()
+		go n.prober.checkHealth(n.prober.transport, n.liveness.getTimeout())
 	}
 	last := cmp.Or(n.prober.readiness.Load(), &readiness{})
 	return last.status == "SERVING" && last.checkedAt.UnixNano() >= checkedAt.Load()

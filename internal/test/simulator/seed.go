@@ -38,7 +38,7 @@ func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result
 	config := drawConfig(random)
 	config.Seed, config.Log, config.StartsAtPreviousVersion = seed, log, isMixed
 	config.SpareCPUPeriod = time.Duration(seed%4/2) * 5 * time.Second
-	config.StagedBytes = [...]int{0, 0, 1, 500}[seed%4]
+	config.StagedBytes = [...]int{0, 0, 0, 1, 500}[seed%5]
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)
