@@ -59,7 +59,8 @@ func createSamples() (samples []Message) {
 func areEqual(first, second Message) bool {
 	firstStaged, isFirstStaged := first.(*StagedAppend)
 	if secondStaged, isSecondStaged := second.(*StagedAppend); isFirstStaged && isSecondStaged {
-		return areEqual(&firstStaged.Raft, &secondStaged.Raft) && slices.Equal(firstStaged.ContentIDs, secondStaged.ContentIDs)
+		return areEqual(&firstStaged.Raft, &secondStaged.Raft) &&
+			slices.Equal(firstStaged.ContentIDs, secondStaged.ContentIDs)
 	}
 	firstRaft, isFirstRaft := first.(*Raft)
 	secondRaft, isSecondRaft := second.(*Raft)
