@@ -115,15 +115,6 @@ func Open(options Options) *Index {
 	return x
 }
 
-// CreateEmpty writes the index of a log that ends at heads and holds no key.
-func CreateEmpty(fileSystem vfs.FS, directory string, heads block.Frontier) error {
-	table, err := openTable(fileSystem, directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(table.writeCheckpoint(nil, heads, nil), table.close())
-}
-
 // Close saves the index. No other call may be in progress.
 func (x *Index) Close() error {
 	x.stop()

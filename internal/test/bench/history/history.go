@@ -45,6 +45,8 @@ type Segment struct {
 	// spaced times, as a node stores them after a catch-up. Otherwise blocks have
 	// Poisson arrivals, and a creator publishes at most every PublishInterval.
 	HasFullRanges bool
+	// TagCount is the number of random tags in each block of a creator without content.
+	TagCount int
 }
 
 // Options describes a history.
@@ -59,6 +61,8 @@ type Options struct {
 	End time.Time
 	// SegmentBytes is passed to blockstore.Open.
 	SegmentBytes int64
+	// SyntheticTagCount is the number of further entries in each reference index, which belong to no block.
+	SyntheticTagCount uint64
 	// OnProgress, if set, receives the number of blocks written so far.
 	OnProgress func(blockCount uint64)
 }

@@ -19,7 +19,8 @@ const (
 // distinct creators, which point only to heads from before the wave and so are
 // independent of each other.
 type linker struct {
-	history *History
+	history  *History
+	tagCount int
 	// heads holds each organization's last block. targets holds the last block to
 	// which this segment may point.
 	heads, targets []block.ID
@@ -33,7 +34,8 @@ type linker struct {
 func (h *History) newLinker(index int, earlierHeads [][]block.ID) *linker {
 	count := len(h.options.Organizations)
 	l := &linker{
-		history: h, heads: slices.Clone(earlierHeads[index]), targets: slices.Clone(earlierHeads[0]),
+		history: h, tagCount: h.options.Segments[index].TagCount,
+		heads: slices.Clone(earlierHeads[index]), targets: slices.Clone(earlierHeads[0]),
 		tipOrders: make([][]int, count), tipCursors: make([]int, count), isInWave: make([]bool, count),
 	}
 	for earlier := range index {
@@ -82,7 +84,10 @@ func (l *linker) buildRange(p *publication) (err error) {
 	var tips [tipCount]block.Pointer
 	parent := l.heads[p.creator]
 	header := block.Header{Pointers: l.appendTips(tips[:0], p.creator)}
-	size := p.count*plainBodyBytes + tipCount*48
+	if p.commitments == nil {
+		header.Tags = make([]block.Tag, l.tagCount)
+	}
+	size := p.count*(plainBodyBytes+len(header.Tags)*(1+len(block.Tag{}))) + tipCount*48
 	if p.first == 1 {
 		header.Credential = &l.history.options.Organizations[p.creator].Credential
 	}
@@ -92,6 +97,9 @@ func (l *linker) buildRange(p *publication) (err error) {
 			header.Commitment = p.commitments[i]
 		} else {
 			fillRandom(header.Commitment[:], &source)
+		}
+		for index := range header.Tags {
+			fillRandom(header.Tags[index][:], &source)
 		}
 		bodies = header.AppendBody(bodies)
 		header.Pointers, header.Credential = nil, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
 // Node names the directories to write for one node. They must be empty or missing.
@@ -59,27 +58,12 @@ func (h *History) Write(ctx context.Context, fileSystem vfs.FS, nodes []Node) er
 			}
 		}
 	}
-	for _, node := range nodes {
-		if err := h.writeReferenceIndex(fileSystem, node); err != nil {
-			return fmt.Errorf("write the reference index %s: %w", node.ReferenceDirectory, err)
+	for _, class := range classes {
+		if err := h.writeReferenceIndexes(ctx, fileSystem, class); err != nil {
+			return err
 		}
 	}
 	return h.writeOwnChains(ctx, fileSystem, nodes)
-}
-
-// writeReferenceIndex writes an index without entries, since generated blocks point only to tips.
-func (h *History) writeReferenceIndex(fileSystem vfs.FS, node Node) error {
-	if node.ReferenceDirectory == "" {
-		return nil
-	}
-	store, err := h.openStore(fileSystem, node)
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		refindex.CreateEmpty(fileSystem, node.ReferenceDirectory, store.Durable().Frontier()),
-		store.Close(),
-	)
 }
 
 func (h *History) prepareNode(fileSystem vfs.FS, node Node) error {

@@ -102,6 +102,7 @@ func (g *Generator) Audit(ctx context.Context) *result.Client {
 	if err != nil {
 		g.trial.Findings.AddInvalid("the audit of organization %d timed out: %v", g.options.Organization, err)
 	}
+	g.auditWatchers()
 	g.summarizeReceipts(pointers)
 	return g.record
 }

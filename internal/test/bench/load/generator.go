@@ -55,6 +55,11 @@ type Generator struct {
 	exposedHeads []uint64
 	// targetLogs is indexed by stream; an entry is nil if the stream needs no other creator's blocks.
 	targetLogs []*targetLog
+	// awaitedExposures is indexed by creator.
+	awaitedExposures [][]*awaitedExposure
+	// committed has the decisions in which the organization has taken part, which decisionWatchers must deliver.
+	committed        []block.ID
+	decisionWatchers []*watcher
 }
 
 // receipt is an acknowledged append.
@@ -66,6 +71,8 @@ type receipt struct {
 	scheduled, acknowledged time.Duration
 	// isLost is set by the audit if the chain lacks the block.
 	isLost bool
+	// isOpen is set while the block belongs to a decision that is not committed, and so cannot be erased.
+	isOpen bool
 }
 
 // erasure is an erase operation that was issued.
@@ -83,6 +90,7 @@ func New(options Options) *Generator {
 		receiptsBySequence: map[uint64]*receipt{}, erasures: map[uint64]*erasure{},
 		exposedHeads: make([]uint64, w.OrganizationCount), targetLogs: make([]*targetLog, len(w.Streams)),
 	}
+	g.awaitedExposures = make([][]*awaitedExposure, w.OrganizationCount)
 	g.record.ChainRecordCount = -1
 	for i := range w.Streams {
 		g.targetLogs[i] = newTargetLog(w, &w.Streams[i], options.Organization)
@@ -92,12 +100,16 @@ func New(options Options) *Generator {
 }
 
 // Run issues the operations at their scheduled times, and returns when all have
-// an answer or ctx has ended. An operation without an answer is infinitely late.
+// an answer or ctx has ended; with watchers, only then. An operation without an answer is infinitely late.
 func (g *Generator) Run(ctx context.Context) {
 	var group sync.WaitGroup
+	group.Go(func() { g.runWatchers(ctx) })
 	for streamIndex := range g.trial.Workload.Streams {
 		group.Go(func() {
 			defer g.pendingCount.Add(-1)
+			if g.trial.Workload.Streams[streamIndex].Operation == workload.Decide {
+				return // RunDecisions issues it.
+			}
 			for arrival := range g.trial.Workload.GenerateArrivals(streamIndex, g.options.Organization) {
 				if !g.isInShare(uint64(arrival.Index)) {
 					continue
@@ -129,7 +141,8 @@ func (g *Generator) GetProgress() (highestSequence uint64, isDone bool) {
 	for _, r := range g.receipts {
 		highestSequence = max(highestSequence, r.id.Sequence)
 	}
-	return highestSequence, isDone
+	isBehind := func(w *watcher) bool { return len(w.commits) < len(g.committed) }
+	return highestSequence, isDone && !slices.ContainsFunc(g.decisionWatchers, isBehind)
 }
 
 func (g *Generator) execute(ctx context.Context, streamIndex int, scheduled time.Duration, request workload.Request) {
@@ -150,6 +163,7 @@ func (g *Generator) execute(ctx context.Context, streamIndex int, scheduled time
 		err = g.scanChain(ctx, target, stream.ScanLength)
 	case workload.Erase:
 		err = g.eraseContent(ctx, target)
+	default:
 	}
 	g.recordOutcome(stream.Operation, scheduled, err)
 }

@@ -26,6 +26,14 @@ func (g *Generator) reportWrongAnswer(format string, arguments ...any) error {
 	return errWrongAnswer
 }
 
+func (g *Generator) newRecord(payload workload.Payload) *lacev1.AppendRequest {
+	record := &lacev1.AppendRequest{Kind: recordKind, Payload: payload.Generate()}
+	if g.options.OnPayload != nil {
+		g.options.OnPayload(record.GetPayload())
+	}
+	return record
+}
+
 func (g *Generator) appendRecord(
 	ctx context.Context,
 	scheduled time.Duration,
@@ -33,10 +41,8 @@ func (g *Generator) appendRecord(
 	reference target,
 ) error {
 	r := &receipt{payload: request.Payload, scheduled: scheduled}
-	message := &lacev1.AppendRequest{Kind: recordKind, Payload: request.Payload.Generate(), IdempotencyKey: rand.Text()}
-	if g.options.OnPayload != nil {
-		g.options.OnPayload(message.GetPayload())
-	}
+	message := g.newRecord(request.Payload)
+	message.IdempotencyKey = rand.Text()
 	if reference != (target{}) {
 		id, err := g.resolveTarget(ctx, reference)
 		if err != nil {
@@ -62,14 +68,7 @@ func (g *Generator) appendRecord(
 	if err != nil {
 		return err
 	}
-	r.id, err = block.ParseID(response.GetId())
-	if err != nil || r.id.Creator != g.trial.MemberIDs[g.options.Organization] ||
-		len(response.GetSignature()) != len(r.signature) ||
-		r.id.Sequence <= g.trial.Sampling.GetHistoryHead(g.options.Organization) {
-		return g.reportWrongAnswer("the receipt %v names no new own block or lacks a signature", response)
-	}
-	r.signature = block.Signature(response.GetSignature())
-	return g.addReceipt(r, isReferenceDropped)
+	return g.addReceipt(r, response, isReferenceDropped)
 }
 
 func (g *Generator) isRefusedReference(err error, creator block.MemberID) bool {
@@ -78,7 +77,14 @@ func (g *Generator) isRefusedReference(err error, creator block.MemberID) bool {
 		!g.trial.Workload.IsHonest(g.trial.Organizations[creator])
 }
 
-func (g *Generator) addReceipt(r *receipt, isReferenceDropped bool) error {
+func (g *Generator) addReceipt(r *receipt, response *lacev1.AppendResponse, isReferenceDropped bool) (err error) {
+	r.id, err = block.ParseID(response.GetId())
+	if err != nil || r.id.Creator != g.trial.MemberIDs[g.options.Organization] ||
+		len(response.GetSignature()) != len(r.signature) ||
+		r.id.Sequence <= g.trial.Sampling.GetHistoryHead(g.options.Organization) {
+		return g.reportWrongAnswer("the receipt %v names no new own block or lacks a signature", response)
+	}
+	r.signature = block.Signature(response.GetSignature())
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if other := g.receiptsBySequence[r.id.Sequence]; other != nil {

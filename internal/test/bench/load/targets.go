@@ -61,6 +61,7 @@ func (g *Generator) HandleHead(creator int, head block.ID, at time.Duration) {
 	defer g.mutex.Unlock()
 	previous := max(g.exposedHeads[creator], g.trial.Sampling.GetHistoryHead(creator))
 	g.exposedHeads[creator] = max(g.exposedHeads[creator], head.Sequence)
+	g.recordExposure(creator, head.Sequence, at)
 	for _, log := range g.targetLogs {
 		if log == nil || !log.isEligible[creator] || head.Sequence <= previous {
 			continue
@@ -132,7 +133,7 @@ func (g *Generator) acceptOwnTarget(candidate target, operation workload.Operati
 	if operation != workload.Erase {
 		return true
 	}
-	if g.erasures[candidate.Sequence] != nil {
+	if r := g.receiptsBySequence[candidate.Sequence]; g.erasures[candidate.Sequence] != nil || r != nil && r.isOpen {
 		return false
 	}
 	g.erasures[candidate.Sequence] = &erasure{}

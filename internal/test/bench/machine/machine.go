@@ -63,6 +63,9 @@ func NewTrial(options *Options) (*trial.Trial, error) {
 	if err != nil {
 		return nil, err
 	}
+	if parsed.HasDecisions() && options.Run.MachineCount > 1 {
+		return nil, errors.New("a decide stream needs all organizations on one machine")
+	}
 	return &trial.Trial{
 		Workload: parsed,
 		Sampling: result.NewSampling(parsed, options.Run.MachineCount, options.SampleInterval),
@@ -212,6 +215,9 @@ func (r *runner) measure(ctx context.Context) {
 	})
 	scheduled.Go(func() { residualCounts = r.countResiduals(ctx) })
 	scheduled.Go(func() { r.collectProfiles(ctx) })
+	if r.trial.Workload.HasDecisions() {
+		scheduled.Go(r.prepareDecisions(observing))
+	}
 	if r.testbed.Simulation != nil {
 		scheduled.Go(func() { r.record.Clients = r.testbed.Simulation.Run(ctx) })
 	}
@@ -235,6 +241,21 @@ func (r *runner) measure(ctx context.Context) {
 			r.meters[n].fillRecord(record)
 		}
 		r.record.Nodes = append(r.record.Nodes, record)
+	}
+}
+
+// prepareDecisions returns the task of the decide streams. Call it before the simulated members run.
+func (r *runner) prepareDecisions(ctx context.Context) func() {
+	participants, release := map[int]trial.Participant{}, func() {}
+	for organization, generator := range r.generators {
+		participants[organization] = generator
+	}
+	if r.testbed.Simulation != nil {
+		release = r.testbed.Simulation.AddParticipants(participants)
+	}
+	return func() {
+		defer release()
+		load.RunDecisions(ctx, r.trial, participants)
 	}
 }
 

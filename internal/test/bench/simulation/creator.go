@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -36,6 +37,9 @@ type creator struct {
 	nextTipPeriod time.Duration
 	// unconfirmed lists the publications that the hub was not yet seen to hold, oldest first.
 	unconfirmed []publication
+
+	mutex          sync.Mutex
+	decisionBlocks []*decisionBlock
 }
 
 type publication struct {
@@ -48,6 +52,8 @@ type scheduledAppend struct {
 	at           time.Duration
 	stream       *workload.Stream
 	hasReference bool
+	// decision is set in place of stream.
+	decision *decisionBlock
 }
 
 func newCreator(s *Simulation, organization int) *creator {
@@ -74,7 +80,7 @@ func (c *creator) run(ctx context.Context) {
 		}
 	}
 	var appends []scheduledAppend
-	for at := time.Duration(0); at < t.Workload.Duration.Duration(); {
+	for at := time.Duration(0); at < t.Workload.Duration.Duration() || c.simulation.isDeciding.Load(); {
 		interval := c.simulation.getPublishInterval()
 		if at == 0 {
 			interval = 1 + time.Duration(c.random.Int64N(int64(maxPhase)))
@@ -82,7 +88,7 @@ func (c *creator) run(ctx context.Context) {
 		if at += interval; !t.Clock.SleepUntil(ctx, at) {
 			return
 		}
-		appends = appends[:0]
+		appends = c.appendDueDecisions(appends[:0], at)
 		for _, each := range schedules {
 			appends = each.appendDue(appends, at)
 		}
@@ -109,7 +115,9 @@ func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
 			c.nextTipPeriod = at/tipInterval + 1
 			header := c.buildHeader(scheduled, hasTips, at)
 			signed.Bodies = header.AppendBody(signed.Bodies)
-			c.head = header.ID()
+			if c.head = header.ID(); scheduled.decision != nil {
+				scheduled.decision.published <- c.head
+			}
 			sample := result.Sample{Sequence: c.head.Sequence, Scheduled: scheduled.at, Acknowledged: scheduled.at}
 			s.trial.RecordAppend(c.record, sample, header.Pointers)
 		}
@@ -131,8 +139,17 @@ func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
 
 func (c *creator) buildHeader(scheduled scheduledAppend, hasTips bool, now time.Duration) block.Header {
 	header := block.Header{Creator: c.head.Creator, Sequence: c.head.Sequence + 1, PreviousHash: c.head.Hash}
-	for offset := 0; offset < len(header.Commitment); offset += 8 {
-		binary.LittleEndian.PutUint64(header.Commitment[offset:], c.random.Uint64())
+	c.fillRandom(header.Commitment[:])
+	tagCount := 1
+	if scheduled.decision == nil {
+		tagCount = scheduled.stream.TagCount
+	}
+	header.Tags = make([]block.Tag, tagCount)
+	for index := range header.Tags {
+		c.fillRandom(header.Tags[index][:])
+	}
+	if scheduled.decision != nil {
+		scheduled.decision.complete(&header)
 	}
 	if header.Sequence == 1 {
 		header.Credential = &c.keys.Credential
@@ -155,6 +172,12 @@ func (c *creator) buildHeader(scheduled scheduledAppend, hasTips bool, now time.
 		}
 	}
 	return header
+}
+
+func (c *creator) fillRandom(dst []byte) {
+	for offset := 0; offset < len(dst); offset += 8 {
+		binary.LittleEndian.PutUint64(dst[offset:], c.random.Uint64())
+	}
 }
 
 // addPointer skips a pointer to the block's own creator, and a second one to the same creator.
@@ -192,7 +215,7 @@ func newSchedule(stream *workload.Stream, next func() (workload.Arrival, bool)) 
 func (s *schedule) appendDue(appends []scheduledAppend, until time.Duration) []scheduledAppend {
 	for s.hasArrival && s.arrival.Time <= until {
 		for _, request := range s.arrival.Requests {
-			appends = append(appends, scheduledAppend{s.arrival.Time, s.stream, request.HasReference})
+			appends = append(appends, scheduledAppend{at: s.arrival.Time, stream: s.stream, hasReference: request.HasReference})
 		}
 		s.arrival, s.hasArrival = s.next()
 	}

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -60,6 +61,8 @@ type Simulation struct {
 	targets    targetLog
 	creators   []*creator
 	transports []*transport.Transport
+	// isDeciding keeps the creators publishing after the end of the run.
+	isDeciding atomic.Bool
 }
 
 // Start opens the hub and starts to dial the real nodes.

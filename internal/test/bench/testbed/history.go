@@ -23,6 +23,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 		return nil
 	}
 	options := history.Options{Seed: w.NewRandom("history").Uint64(), Roster: b.network.Roster, End: historyEnd}
+	options.SyntheticTagCount = w.SyntheticTagCount
 	for organization, keys := range b.network.Organizations {
 		options.Organizations = append(
 			options.Organizations,
@@ -40,6 +41,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 			Creators: segment.Creators, Weights: segment.Creators.ComputeWeights(segment.Zipf), BlockCount: segment.BlockCount,
 			Span: segment.Span.Duration(), DrawPayloadSize: segment.PayloadBytes.Draw,
 			ErasedFraction: segment.ErasedFraction, MissingAt: segment.MissingAt, HasFullRanges: segment.HasFullRanges,
+			TagCount: segment.TagCount,
 		})
 	}
 	generated, err := history.New(options)

@@ -27,7 +27,8 @@ func (t *Trial) NewClientRecord(organization int) *result.Client {
 // sequences of record.
 func (t *Trial) RecordAppend(record *result.Client, appended result.Sample, pointers []block.Pointer) {
 	if record.Marks != nil {
-		mark := &record.Marks[appended.Scheduled/result.MarkPeriod]
+		// A verdict can be scheduled after the end of the run.
+		mark := &record.Marks[min(int(appended.Scheduled/result.MarkPeriod), len(record.Marks)-1)]
 		*mark = max(*mark, appended.Sequence)
 	}
 	for i := range t.Workload.Limits {

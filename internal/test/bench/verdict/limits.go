@@ -39,7 +39,7 @@ func (m *merger) evaluateLimit(index int) LimitOutcome {
 	case workload.VisibilityMS:
 		outcome.Scope = limit.Scope
 		samples = m.measureVisibility(index)
-	case workload.AckMS, workload.ReadMS, workload.ScanMS, workload.EraseMS:
+	case workload.AckMS, workload.ReadMS, workload.ScanMS, workload.EraseMS, workload.DecisionMS, workload.WatchMS:
 		for _, c := range m.clients {
 			samples.Merge(&c.Limits[index].Latency)
 		}

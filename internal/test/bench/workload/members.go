@@ -50,3 +50,17 @@ func (w *Workload) RestrictRunning(running Selector) error {
 	w.Faults = slices.DeleteFunc(w.Faults, func(fault Fault) bool { return len(fault.Organizations) == 0 })
 	return w.validate()
 }
+
+// ListParties returns the organizations to which proposer addresses the proposals of stream. A decision among simulated
+// members would be no more than three blocks with tags.
+func (w *Workload) ListParties(stream *Stream, proposer int) Selector {
+	isRunning, hasSimulatedMembers := w.Running.Contains(proposer), w.HasSimulatedMembers()
+	return slices.DeleteFunc(slices.Clone(stream.TargetCreators), func(party int) bool {
+		return party == proposer || !w.Running.Contains(party) && !(isRunning && hasSimulatedMembers)
+	})
+}
+
+// HasDecisions reports whether a stream decides.
+func (w *Workload) HasDecisions() bool {
+	return slices.ContainsFunc(w.Streams, func(stream Stream) bool { return stream.Operation == Decide })
+}

@@ -33,7 +33,7 @@ func Parse(data []byte) (*Workload, error) {
 	w := &Workload{}
 	err := decodeObject(bytes.TrimPrefix(data, byteOrderMark), (*plain)(w), "the workload", fieldSet{
 		required: "name seed duration_s organization_count network streams limits",
-		optional: "running node_resources quota history faults",
+		optional: "running node_resources quota history synthetic_tag_count watchers faults",
 	})
 	if err != nil {
 		return nil, err
@@ -144,12 +144,13 @@ func (s *Segment) UnmarshalJSON(data []byte) error {
 	type plain Segment
 	return decodeObject(data, (*plain)(s), "a history segment", fieldSet{
 		required: "creators block_count span_s payload_bytes",
-		optional: "zipf erased_fraction missing_at full_ranges",
+		optional: "zipf erased_fraction missing_at full_ranges tag_count",
 	})
 }
 
 var operationFields = map[Operation]fieldSet{
-	Append:      {required: "payload_bytes", optional: "payload_pool reference_fraction"},
+	Append:      {required: "payload_bytes", optional: "payload_pool reference_fraction tag_count"},
+	Decide:      {required: "payload_bytes"},
 	ReadBlock:   {},
 	ReadContent: {},
 	Scan:        {required: "scan_length"},
@@ -164,6 +165,14 @@ func (s *Stream) UnmarshalJSON(data []byte) error {
 		required: "operation organizations rate",
 		optional: "zipf arrival batch_size target_creators target_age_s",
 	}, operationFields)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (w *Watchers) UnmarshalJSON(data []byte) error {
+	type plain Watchers
+	*w = Watchers{Nodes: []int{0, 1, 2}, Count: 1}
+	common := fieldSet{required: "feed organizations", optional: "nodes count"}
+	return decodeVariant(data, (*plain)(w), "feed", common, map[Feed]fieldSet{BlockFeed: {}, DecisionFeed: {}})
 }
 
 // UnmarshalJSON accepts [min, max], where a max of null is unbounded.
@@ -211,7 +220,8 @@ func (f *Fault) UnmarshalJSON(data []byte) error {
 }
 
 var metricFields = map[Metric]fieldSet{
-	AckMS: {}, ReadMS: {}, ScanMS: {}, EraseMS: {}, VisibilityMS: {optional: "scope"}, DuplicateCount: {},
+	AckMS: {}, ReadMS: {}, ScanMS: {}, EraseMS: {}, DecisionMS: {}, WatchMS: {},
+	VisibilityMS: {optional: "scope"}, DuplicateCount: {},
 	CatchUpSeconds: {}, ProofSeconds: {}, ForkBlockCount: {}, ResidualCount: {},
 	CPUCores: {}, MemoryMiB: {}, StoredMiB: {}, ReceivedBytesPerSecond: {}, SyncBytesPerBlock: {},
 }

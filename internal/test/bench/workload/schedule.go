@@ -62,7 +62,7 @@ type Arrival struct {
 
 // Request holds the random choices for one operation.
 type Request struct {
-	// Payload and HasReference are set for an append.
+	// Payload and HasReference are set for an append and a decision.
 	Payload      Payload
 	HasReference bool
 	// TargetSeed determines the choice among the candidate target blocks.
@@ -127,7 +127,7 @@ func (w *Workload) findEndOfAppends(organization int) Seconds {
 
 func (s *Stream) drawRequest(random *rand.Rand, poolSeed uint64) Request {
 	request := Request{TargetSeed: random.Uint64()}
-	if s.Operation != Append {
+	if s.Operation != Append && s.Operation != Decide {
 		return request
 	}
 	request.HasReference = random.Float64() < s.ReferenceFraction
@@ -142,9 +142,8 @@ func (s *Stream) drawRequest(random *rand.Rand, poolSeed uint64) Request {
 func (w *Workload) EstimateAppendCount() float64 {
 	total := 0.0
 	for i := range w.Streams {
-		if w.Streams[i].Operation == Append {
-			total += w.Streams[i].Rate.Integrate()
-		}
+		blockCounts := map[Operation]float64{Append: 1, Decide: 3}
+		total += blockCounts[w.Streams[i].Operation] * w.Streams[i].Rate.Integrate()
 	}
 	return total
 }

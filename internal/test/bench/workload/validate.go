@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // validator collects every problem of a workload, each with the path of its field.
@@ -52,6 +55,7 @@ func (w *Workload) validate() error {
 	if quota := w.Quota; quota != nil {
 		v.require(quota.BaseMiB > 0 && quota.KiBPerSecond > 0, "quota is %+v, expected positive numbers", *quota)
 	}
+	v.require(w.SyntheticTagCount == 0 || len(w.History) > 0, "synthetic_tag_count needs a history")
 	v.path = "network."
 	v.checkNetwork(&w.Network)
 	for i := range w.History {
@@ -61,6 +65,16 @@ func (w *Workload) validate() error {
 	for i := range w.Streams {
 		v.path = fmt.Sprintf("streams[%d].", i)
 		v.checkStream(&w.Streams[i])
+	}
+	for i, watchers := range w.Watchers {
+		v.path = fmt.Sprintf("watchers[%d].", i)
+		v.requireRunning(watchers.Organizations)
+		v.require(watchers.Count > 0, "count is %d, expected at least 1", watchers.Count)
+		v.require(
+			len(watchers.Nodes) > 0 && slices.Min(watchers.Nodes) >= 0 && slices.Max(watchers.Nodes) < network.NodeCount,
+			"nodes is %v, expected some of 0, 1 and 2",
+			watchers.Nodes,
+		)
 	}
 	for i := range w.Faults {
 		v.path = fmt.Sprintf("faults[%d].", i)
@@ -113,6 +127,11 @@ func (v *validator) checkSegment(s *Segment) {
 	)
 	v.require(s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
 	v.requireFraction("erased_fraction", s.ErasedFraction)
+	v.requireTagCount(s.TagCount)
+}
+
+func (v *validator) requireTagCount(count int) {
+	v.require(count >= 0 && count <= block.MaxTags, "tag_count is %d, expected 0 to %d", count, block.MaxTags)
 }
 
 func (v *validator) checkStream(s *Stream) {
@@ -135,7 +154,12 @@ func (v *validator) checkStream(s *Stream) {
 		"target_age_s is %v, expected 0 <= min <= max",
 		s.TargetAge,
 	)
-	v.require(s.Operation != Append || s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
+	v.require(s.Operation != Append && s.Operation != Decide || s.PayloadBytes.sumWeights() > 0,
+		"payload_bytes has no row with a positive weight")
+	v.requireTagCount(s.TagCount)
+	lacksParty := func(proposer int) bool { return len(v.workload.ListParties(s, proposer)) == 0 }
+	v.require(s.Operation != Decide || !slices.ContainsFunc(s.Organizations, lacksParty),
+		"target_creators must have another organization for each proposer, and a running one for a simulated proposer")
 	v.require(s.PayloadPool >= 0, "payload_pool is %d, expected at least 0", s.PayloadPool)
 	v.requireFraction("reference_fraction", s.ReferenceFraction)
 	v.require(s.Operation != Scan || s.ScanLength > 0, "scan_length is %d, expected at least 1", s.ScanLength)

@@ -43,7 +43,10 @@ type Workload struct {
 	Quota             *Quota     `json:"quota"`
 	Network           Network    `json:"network"`
 	History           []Segment  `json:"history"`
+	// SyntheticTagCount is the number of entries that each node's tag index has beside those of History.
+	SyntheticTagCount uint64     `json:"synthetic_tag_count"`
 	Streams           []Stream   `json:"streams"`
+	Watchers          []Watchers `json:"watchers"`
 	Faults            []Fault    `json:"faults"`
 	Limits            []Limit    `json:"limits"`
 }
@@ -99,6 +102,7 @@ type Segment struct {
 	ErasedFraction float64          `json:"erased_fraction"`
 	MissingAt      Selector         `json:"missing_at"`
 	HasFullRanges  bool             `json:"full_ranges"`
+	TagCount       int              `json:"tag_count"`
 }
 
 // Operation is the kind of request that a stream issues.
@@ -111,7 +115,28 @@ const (
 	ReadContent Operation = "read_content"
 	Scan        Operation = "scan"
 	Erase       Operation = "erase"
+	// Decide is a proposal, its approval by one party, and its commit.
+	Decide Operation = "decide"
+	// Watch is the delivery of one response to one of Workload.Watchers. No stream has it.
+	Watch Operation = "watch"
 )
+
+// Feed is what a watcher follows.
+type Feed string
+
+// Values of Watchers.Feed.
+const (
+	BlockFeed    Feed = "blocks"
+	DecisionFeed Feed = "decisions"
+)
+
+// Watchers is Count streams at each of some nodes.
+type Watchers struct {
+	Feed          Feed     `json:"feed"`
+	Organizations Selector `json:"organizations"`
+	Nodes         []int    `json:"nodes"`
+	Count         int      `json:"count"`
+}
 
 // Values of Stream.Arrival.
 const (
@@ -130,6 +155,7 @@ type Stream struct {
 	PayloadBytes      SizeDistribution `json:"payload_bytes"`
 	PayloadPool       int              `json:"payload_pool"`
 	ReferenceFraction float64          `json:"reference_fraction"`
+	TagCount          int              `json:"tag_count"`
 	ScanLength        int              `json:"scan_length"`
 	TargetCreators    Selector         `json:"target_creators"`
 	TargetAge         AgeRange         `json:"target_age_s"`
@@ -204,6 +230,8 @@ const (
 	ReadMS                 Metric = "read_ms"
 	ScanMS                 Metric = "scan_ms"
 	EraseMS                Metric = "erase_ms"
+	DecisionMS             Metric = "decision_ms"
+	WatchMS                Metric = "watch_ms"
 	VisibilityMS           Metric = "visibility_ms"
 	DuplicateCount         Metric = "duplicate_count"
 	CatchUpSeconds         Metric = "catch_up_s"
@@ -222,6 +250,7 @@ func (o Operation) LatencyMetric() Metric { return latencyMetrics[o] }
 
 var latencyMetrics = map[Operation]Metric{
 	Append: AckMS, ReadBlock: ReadMS, ReadContent: ReadMS, Scan: ScanMS, Erase: EraseMS,
+	Decide: DecisionMS, Watch: WatchMS,
 }
 
 // Scope selects the observer whose exposure of a block ends its visibility time.
