@@ -109,7 +109,7 @@ func (m *merger) diagnose() Diagnosis {
 		most.Add(toMilliseconds(sample.most), 1)
 		last.Add(toMilliseconds(sample.last), 1)
 		lastOrganization.Add(toMilliseconds(sample.lastOrganization), 1)
-		window := &windows[sample.Scheduled/windowDuration]
+		window := &windows[min(int(sample.Scheduled/windowDuration), len(windows)-1)] // A verdict can follow the end.
 		window.visibility.Add(toMilliseconds(sample.last), 1)
 		window.median.Add(toMilliseconds(sample.median), 1)
 		window.lastOrganization.Add(toMilliseconds(sample.lastOrganization), 1)
