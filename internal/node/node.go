@@ -82,9 +82,10 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, and reloads its credentials on SIGHUP. It
-// also applies the process-wide settings of tuneProcess.
+// also applies the process-wide settings of tuneProcess and tuneProcs.
 func Run(ctx context.Context, settings *config.Config, options Options) error {
 	defer tuneProcess()()
+	adjustProcs := tuneProcs()
 	// A signal during the first load may follow a change of a file that is already read.
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
@@ -147,7 +148,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	// The watcher writes to the data directory, so it ends before the lock does.
 	var watcher sync.WaitGroup
 	watcher.Go(func() { n.watchSpace(ctx) })
-	watcher.Go(func() { n.cpuLoad.Run(ctx, func() {}) })
+	watcher.Go(func() { n.cpuLoad.Run(ctx, adjustProcs) })
 	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger) })
 	defer watcher.Wait()
 	defer stopProbes()

@@ -21,20 +21,9 @@ const heapBallastBytes = 32 << 20
 // lets the heap grow to twice its live size.
 const softMemoryLimit = 416<<20 + heapBallastBytes
 
-// maxSpareProcs bounds the Ps beyond coreCount. While packs occupy every P, each step of an append
-// waits for a time slice of 10 ms. With spare Ps the kernel schedules those steps, and it prefers a
-// thread that has just woken. See journal/catch-up-pipeline.md.
-const maxSpareProcs = 3
-
-// coreCount is the number of cores that the process may use.
-var coreCount = runtime.GOMAXPROCS(0)
-
 // tuneProcess applies process-wide settings. The result releases the ballast.
 func tuneProcess() (release func()) {
 	syscall.Umask(0o077)
-	if coreCount == 1 || os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(coreCount + min(coreCount, maxSpareProcs))
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}

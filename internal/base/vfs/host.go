@@ -25,6 +25,13 @@ func openHostFile(name string, flags int) (File, error) {
 	return hostFile{file}, nil
 }
 
+func (f hostFile) Sync() error {
+	if isSubmitted, err := f.trySyncAsynchronously(false); isSubmitted {
+		return os.NewSyscallError("fsync "+f.Name(), err)
+	}
+	return f.File.Sync()
+}
+
 func (hostFS) Create(name string) (File, error) {
 	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

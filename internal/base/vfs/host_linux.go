@@ -8,6 +8,9 @@ import (
 )
 
 func (f hostFile) SyncData() error {
+	if isSubmitted, err := f.trySyncAsynchronously(true); isSubmitted {
+		return os.NewSyscallError("fdatasync "+f.Name(), err)
+	}
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("fdatasync "+f.Name(), err)

@@ -289,7 +289,7 @@ func (b *Testbed) assignCores() error {
 	for _, n := range b.Nodes {
 		if resources == nil {
 			// Otherwise each of many nodes would run garbage collector threads for every core.
-			n.options.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", min(len(cores), max(2, 2*len(cores)/len(b.Nodes))))}
+			n.options.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", min(len(cores), max(1, 2*len(cores)/len(b.Nodes))))}
 			continue
 		}
 		// The global index keeps several shares apart when they run on one machine.

@@ -1,0 +1,126 @@
+//go:build amd64 || arm64
+
+package vfs
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Values of linux/aio_abi.h.
+const (
+	commandSync     = 2
+	commandSyncData = 3
+	flagEventFd     = 1
+)
+
+// maxSyncContextCount bounds the descriptors and AIO contexts. Further concurrent fsyncs block their threads.
+const maxSyncContextCount = 8
+
+// controlBlock is struct iocb of a little-endian machine.
+type controlBlock struct {
+	_               [16]byte
+	command         uint16
+	_               int16
+	descriptor      uint32
+	_               [32]byte
+	flags, resultFd uint32
+}
+
+// completionEvent is struct io_event.
+type completionEvent struct {
+	_      [16]byte
+	result int64
+	_      int64
+}
+
+// syncContext runs one fsync at a time through Linux AIO, and waits for it in the network poller.
+type syncContext struct {
+	id       uintptr
+	notifier syscall.RawConn // of the eventfd request.resultFd
+	request  controlBlock
+	requests [1]*controlBlock
+	event    completionEvent
+}
+
+// getIdleContexts returns fewer than maxSyncContextCount if the kernel refuses some.
+var getIdleContexts = sync.OnceValue(func() chan *syncContext {
+	contexts := make(chan *syncContext, maxSyncContextCount)
+	for range maxSyncContextCount {
+		if created := newSyncContext(); created != nil {
+			contexts <- created
+		}
+	}
+	return contexts
+})
+
+func newSyncContext() *syncContext {
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	c, file := &syncContext{}, os.NewFile(uintptr(descriptor), "eventfd")
+	c.request.flags, c.request.resultFd, c.requests[0] = flagEventFd, uint32(descriptor), &c.request
+	if c.notifier, err = file.SyscallConn(); err == nil {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.id)), 0); errno == 0 {
+			return c
+		}
+	}
+	_ = file.Close() // Nothing was written.
+	return nil
+}
+
+// trySyncAsynchronously syncs the file of a process with one P, which a blocking call would hold until the runtime's
+// monitor thread takes it away. If isSubmitted is false, the caller must make the blocking call.
+func (f hostFile) trySyncAsynchronously(isDataOnly bool) (isSubmitted bool, err error) {
+	if runtime.GOMAXPROCS(0) > 1 {
+		return false, nil
+	}
+	select {
+	case c := <-getIdleContexts():
+		c.request.command, c.request.descriptor = commandSync, uint32(f.Fd())
+		if isDataOnly {
+			c.request.command = commandSyncData
+		}
+		if isSubmitted, err = c.run(); err != nil {
+			return isSubmitted, err // The context is dropped, because its completion could be taken for a later one's.
+		}
+		runtime.KeepAlive(f.File)
+		if isSubmitted && c.event.result < 0 {
+			err = syscall.Errno(-c.event.result)
+		}
+		getIdleContexts() <- c
+		return isSubmitted, err
+	default:
+		return false, nil
+	}
+}
+
+// run submits the request and waits for its event. Neither system call blocks.
+func (c *syncContext) run() (isSubmitted bool, err error) {
+	var errno syscall.Errno
+	var noTimeout unix.Timespec
+	// The poller is edge-triggered and reports each increment of the eventfd, so the counter need not be read.
+	err = c.notifier.Read(func(uintptr) (isDone bool) {
+		if !isSubmitted {
+			count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.requests)))
+			isSubmitted = count == 1
+			return !isSubmitted
+		}
+		var count uintptr
+		for errno = unix.EINTR; errno == unix.EINTR; {
+			count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.id, 0, 1,
+				uintptr(unsafe.Pointer(&c.event)), uintptr(unsafe.Pointer(&noTimeout)), 0)
+		}
+		return errno != 0 || count == 1
+	})
+	if err == nil && errno != 0 {
+		err = os.NewSyscallError("io_getevents", errno)
+	}
+	return isSubmitted, err
+}

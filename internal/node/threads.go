@@ -1,0 +1,52 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// maxSpareProcs bounds the Ps beyond coreCount. While packs occupy every P, each step of an append
+// waits for a time slice of 10 ms. With spare Ps the kernel schedules those steps, and it prefers a
+// thread that has just woken. See journal/catch-up-pipeline.md.
+const maxSpareProcs = 3
+
+// On one core, a second P costs a fifth of the CPU time in wake-ups of threads. So a node has it only while its share
+// of the core shows work that takes whole time slices. See journal/one-thread.md.
+const (
+	sparePCPUShare  = 0.7
+	singlePCPUShare = 0.6
+)
+
+// coreCount is the number of cores that the process may use.
+var coreCount = runtime.GOMAXPROCS(0)
+
+// tuneProcs sets GOMAXPROCS. The result adjusts it to the CPU time that the process has used since its last call.
+func tuneProcs() (adjust func()) {
+	if coreCount > 1 {
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(coreCount + min(coreCount, maxSpareProcs))
+		}
+		return func() {}
+	}
+	// The start replays logs and rebuilds indexes.
+	runtime.GOMAXPROCS(2)
+	previousAt, previousCPUTime := time.Now(), readCPUTime()
+	return func() {
+		now, cpuTime := time.Now(), readCPUTime()
+		switch share := (cpuTime - previousCPUTime).Seconds() / now.Sub(previousAt).Seconds(); {
+		case share > sparePCPUShare:
+			runtime.GOMAXPROCS(2)
+		case share < singlePCPUShare:
+			runtime.GOMAXPROCS(1)
+		}
+		previousAt, previousCPUTime = now, cpuTime
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
