@@ -1,0 +1,36 @@
+# Intervals that follow the machines
+
+## Problem
+
+Ticks of 20 ms and 3,750 ranges/s suit a one-core VM that loses time to its host. On machines with time to spare, they were half of a
+block's time: in `latency-20.json`, 30 ms for the publication and 44 for ticks, of 156 at the last node. With 1,000 members, the
+publish interval alone was 280 ms. A setting does not solve that, since a member's short intervals are paid by all others.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fast creator publishes often, and a relay merges its ranges for a slow subscriber | Rejected by argument. A merged range waits for the predecessors of all its parts. A subscriber takes its creators from several parents, which cut at different moments, so range A ends after B's start and B after the next A's, without end, once the merged period exceeds one hop's delay. [slow-nodes](slow-nodes.md) met that. Cuts at common clock times would close, but a wrong clock would then stall chains |
+| The subscriber gets all ranges and verifies only each creator's last one | Exists for saturated nodes. It bounds the signatures by creators per tick, 15,000/s at 20 ms, so it helps only once ticks are already too long |
+| The tick interval is a multiple of a tick's duration | Calculated: a tick takes 3.5 ms of 20 on a dedicated core and 5 on a busy VM, whose real cost is outside the process. No factor separates them |
+| Each creator corrects its interval by the rate of ranges that it sees | Rejected by argument: multiplicative corrections keep unequal intervals unequal, and the p99 is that of the longest |
+| **A speed from the machine's idle time; ticks follow the slowest sibling, and ranges the slowest node** | Built |
+
+## Design
+
+- **Idle time of the process's CPUs**, not its own use, so the kernel, a tunnel, neighbors and the hypervisor count. A quota of the
+  control group counts too. The loop's share, its delay and the links' queues cover what idle time cannot show.
+- **The lowest rate spreads as a distance vector.** A raised rate would circulate for ever, so its distance grows to a limit of 12.
+  It travels with advertisements, and adds no packet under load.
+- **A rate must be earned.** An idle VM has speed 4. Were its rate 15,000/s too, each burst would start with four times the
+  signatures that it can verify. So a node names at most twice the rate that it has carried, as TCP validates its window. For the
+  same reason, the count of active creators now rises within 100 ms instead of a second.
+- **The price**: one slow or dishonest node keeps the mesh at 3,750 ranges/s. That is the earlier behavior, and its ticks still shorten.
+- Shorter ranges cost bytes, about 107 each. Packs merge them again, so a backlog is no larger.
+
+## Wrong guesses
+
+- **One threshold of 55% for every machine.** Sixty nodes on 32 cores were 40% busy at speed 1, and reached only 1.4. Many cores need
+  proportionally less idle time for the same wait, so the reserve now grows with the square root of the cores.
+- `now.Sub(zero) + interval` overflowed, and a link that opened under load never got a frame. An unrelated test of a dishonest peer
+  found it.
