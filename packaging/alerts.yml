@@ -171,6 +171,14 @@ groups:
         labels: { severity: critical }
         annotations: *disk_annotations
 
+      - alert: LaceDiscardedData
+        expr: lace_discarded_data == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} started with a disk from before a restore, and has moved its content aside."
+          action: Destroy discarded/ in its data directory, since no erasure reaches it. Keep its access log if you need that.
+
       - alert: LaceDiskFull
         expr: lace_disk_full == 1
         for: 1m

@@ -30,6 +30,9 @@ const (
 	RecoveryScope_RECOVERY_SCOPE_SIBLINGS RecoveryScope = 1
 	// Stop waiting for peers to confirm that they hold no later own block.
 	RecoveryScope_RECOVERY_SCOPE_PEERS RecoveryScope = 2
+	// Continue from this node's disk, after both siblings have lost theirs and run again. Any other node refuses with
+	// "failed_precondition". Acknowledged records that this node lacks are lost.
+	RecoveryScope_RECOVERY_SCOPE_SURVIVOR RecoveryScope = 3
 )
 
 // Enum value maps for RecoveryScope.
@@ -38,11 +41,13 @@ var (
 		0: "RECOVERY_SCOPE_UNSPECIFIED",
 		1: "RECOVERY_SCOPE_SIBLINGS",
 		2: "RECOVERY_SCOPE_PEERS",
+		3: "RECOVERY_SCOPE_SURVIVOR",
 	}
 	RecoveryScope_value = map[string]int32{
 		"RECOVERY_SCOPE_UNSPECIFIED": 0,
 		"RECOVERY_SCOPE_SIBLINGS":    1,
 		"RECOVERY_SCOPE_PEERS":       2,
+		"RECOVERY_SCOPE_SURVIVOR":    3,
 	}
 )
 
@@ -452,7 +457,13 @@ func (x *OverrideRecoveryRequest) GetExcludedMembers() []string {
 }
 
 type OverrideRecoveryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that has the override.
+	NodeIndex uint32 `protobuf:"varint,1,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	// With RECOVERY_SCOPE_SURVIVOR, an own block up to which no record is lost.
+	KeptSequence uint64 `protobuf:"varint,2,opt,name=kept_sequence,json=keptSequence,proto3" json:"kept_sequence,omitempty"`
+	// With RECOVERY_SCOPE_SURVIVOR, whether the node is known to hold every acknowledged record.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +496,27 @@ func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OverrideRecoveryResponse) GetNodeIndex() uint32 {
+	if x != nil {
+		return x.NodeIndex
+	}
+	return 0
+}
+
+func (x *OverrideRecoveryResponse) GetKeptSequence() uint64 {
+	if x != nil {
+		return x.KeptSequence
+	}
+	return 0
+}
+
+func (x *OverrideRecoveryResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type ReloadRequest struct {
@@ -763,8 +795,12 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_index\x18\x02 \x01(\rH\x00R\tnodeIndex\x88\x01\x01\x12)\n" +
 	"\x10excluded_members\x18\x03 \x03(\tR\x0fexcludedMembersB\r\n" +
-	"\v_node_index\"\x1a\n" +
-	"\x18OverrideRecoveryResponse\"\x0f\n" +
+	"\v_node_index\"z\n" +
+	"\x18OverrideRecoveryResponse\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\x01 \x01(\rR\tnodeIndex\x12#\n" +
+	"\rkept_sequence\x18\x02 \x01(\x04R\fkeptSequence\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x0f\n" +
 	"\rReloadRequest\"/\n" +
 	"\x0eReloadResponse\x12\x1d\n" +
 	"\n" +
@@ -776,11 +812,12 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x18RotateSigningKeyResponse\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"F\n" +
 	"\x17FinalizeUpgradeResponse\x12+\n" +
-	"\x11finalized_version\x18\x01 \x01(\rR\x10finalizedVersion*f\n" +
+	"\x11finalized_version\x18\x01 \x01(\rR\x10finalizedVersion*\x83\x01\n" +
 	"\rRecoveryScope\x12\x1e\n" +
 	"\x1aRECOVERY_SCOPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_SCOPE_SIBLINGS\x10\x01\x12\x18\n" +
-	"\x14RECOVERY_SCOPE_PEERS\x10\x02B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
+	"\x14RECOVERY_SCOPE_PEERS\x10\x02\x12\x1b\n" +
+	"\x17RECOVERY_SCOPE_SURVIVOR\x10\x03B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
 var (
 	file_lacev1_admin_proto_rawDescOnce sync.Once

@@ -364,7 +364,9 @@ type ClusterStatus struct {
 	// Corrupt regions of own records that no sibling has replaced yet.
 	PendingRepairs uint64 `protobuf:"varint,10,opt,name=pending_repairs,json=pendingRepairs,proto3" json:"pending_repairs,omitempty"`
 	// Whether the node and one sibling work only with each other, because the third is absent. Either can then restart.
-	Paired        bool `protobuf:"varint,11,opt,name=paired,proto3" json:"paired,omitempty"`
+	Paired bool `protobuf:"varint,11,opt,name=paired,proto3" json:"paired,omitempty"`
+	// Drawn at the first start and at each restore. It is empty for an empty node, and if an earlier release did those.
+	Id            string `protobuf:"bytes,12,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,13 @@ func (x *ClusterStatus) GetPaired() bool {
 		return x.Paired
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 type LinkStatus struct {
@@ -1412,7 +1421,7 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
 	"\x1cReceivedBlocksByCreatorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x03\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12&\n" +
 	"\fleader_index\x18\x02 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x12\n" +
@@ -1426,7 +1435,8 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x10pending_erasures\x18\t \x01(\x04R\x0fpendingErasures\x12'\n" +
 	"\x0fpending_repairs\x18\n" +
 	" \x01(\x04R\x0ependingRepairs\x12\x16\n" +
-	"\x06paired\x18\v \x01(\bR\x06pairedB\x0f\n" +
+	"\x06paired\x18\v \x01(\bR\x06paired\x12\x0e\n" +
+	"\x02id\x18\f \x01(\tR\x02idB\x0f\n" +
 	"\r_leader_index\"\xb1\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -142,7 +143,7 @@ before they sign. They cannot tell such a start from a restart or a first start,
 		Args: cobra.NoArgs,
 	}
 	return runOffline(command, func(directory *datadir.Directory, _ *node.Setup, _ []string) error {
-		if err := directory.MarkRestored(); err != nil {
+		if err := directory.BeginRestore(rand.Uint64()); err != nil {
 			return err
 		}
 		return env.printResult(map[string]string{"data_directory": directory.Path}, func(w io.Writer) {

@@ -20,6 +20,7 @@ func newOperationCommands(env *environment) []*cobra.Command {
 		newReloadCommand(env),
 		newFinalizeUpgradeCommand(env),
 		newOverrideCommand(env),
+		newRecoverCommand(env),
 		newBackupCommand(env),
 		newRestoreCommand(env),
 		newMarkRestoredCommand(env),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/node/metrics"
 )
 
@@ -133,6 +135,10 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	}
 	status.FinalizedVersion = i.Finalized.Get()
 	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
+	if i.node.hasDiscardedData.Load() {
+		status.Problems = append(status.Problems, "destroy "+filepath.Join(i.node.directory.Path, datadir.Discarded)+
+			", which holds content from before a restore that no erasure reaches")
+	}
 	if i.node.space.budget.IsLow() {
 		status.Problems = append(status.Problems,
 			"the disk is full: the node stores no blocks of other members, and appends need two nodes with space")
@@ -161,10 +167,11 @@ func describeWait(waitingFor string) error {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	setup := n.setup.Load()
 	snapshot := metrics.Snapshot{
-		HasReloadFailed: n.reloadFailure.Load() != nil,
-		IsDiskFull:      n.space.budget.IsLow(),
-		LongStepCount:   n.watchdog.CountLongSteps(),
-		Self:            setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
+		HasReloadFailed:  n.reloadFailure.Load() != nil,
+		HasDiscardedData: n.hasDiscardedData.Load(),
+		IsDiskFull:       n.space.budget.IsLow(),
+		LongStepCount:    n.watchdog.CountLongSteps(),
+		Self:             setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.GetAPICertificateExpiry(),
 	}
 	if opened := n.instance.Load(); opened != nil {

@@ -69,6 +69,8 @@ type node struct {
 	graphMemory replica.Memory
 	// superseded receives a value when another process has taken the node index.
 	superseded chan struct{}
+	// hasDiscardedData mirrors the data directory, so that no status call waits for the disk.
+	hasDiscardedData atomic.Bool
 
 	space     spaceState
 	reads     *readMonitor
@@ -178,7 +180,7 @@ func (n *node) superviseCore(ctx context.Context) error {
 				n.logger.Warn("the node takes its index back with its renewed mesh certificate", "close_error", closeErr)
 				continue
 			}
-			if errors.Is(err, cluster.ErrOutbid) {
+			if errors.Is(err, cluster.ErrOutbid) || errors.Is(err, cluster.ErrDiscarded) {
 				n.logger.Warn("the node recovers again as a new process", "reason", err, "close_error", closeErr)
 				continue
 			}

@@ -29,6 +29,7 @@ type spaceState struct {
 func (n *node) watchSpace(ctx context.Context) {
 	for ctxtime.Sleep(ctx, spacePollInterval) {
 		n.updateSpace(nil)
+		n.hasDiscardedData.Store(n.directory.HasDiscardedData())
 	}
 }
 

@@ -14,3 +14,4 @@
 - **Failed attempts.** Rejected on paper: letting the peers decide, since a held graph has no link to them, and a dishonest one
   could name the old disk.
 - **Cost.** None.
+- **Closed** by the [cluster ID](../cluster-id.md), which replaced the rules above.

@@ -21,3 +21,4 @@
   `TestOverriddenRestoreSurvivesARollbackBeforeAllAreReady` shows it, and is expected to fail.
 - **Also seen.** Simulator seed 7009942 has that rest without a restore: a restart before the first block begins a history too. The
   outvoted node asks for an operator, so the seed fails for lack of readiness.
+- **Closed** by the [cluster ID](../cluster-id.md), which replaced the rules above.

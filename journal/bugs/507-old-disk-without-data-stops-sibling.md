@@ -14,3 +14,4 @@
 - **Cost.** None.
 - **What remains.** The same after a restore of a log without data, whose first term the old disk shares. Seed 7101126 shows it, and
   `old_disk_without_data_stops_sibling.py` in `testdata/known-issues` is expected to fail.
+- **Closed** by the [cluster ID](../cluster-id.md), which replaced the rules above.

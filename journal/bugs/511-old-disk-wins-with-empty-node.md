@@ -13,3 +13,4 @@
 - **Cost.** All three wait for the operator in that case, as in the joint restart of [461](461-empty-node-beside-old-disk.md).
   `old_and_empty_disks_stop_running_node.py` in `testdata/known-issues` is expected to fail. They also wait in a restore from marked disks of two
   different histories beside an empty third, which the guide does not describe.
+- **Closed** by the [cluster ID](../cluster-id.md), which replaced the rules above.

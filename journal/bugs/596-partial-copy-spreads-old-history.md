@@ -15,3 +15,4 @@
 - **What remains.** The term still counts after an override at that node, which the manual names as unsafe. If the old history is the
   higher one, the cluster returns to it. A second old disk then destroys the records since the restore, if overrides in the old
   history had raised its term further. `TestPartialCopyThatStartsOnAnOverrideLosesNoRecord` is expected to fail.
+- **Closed** by the [cluster ID](../cluster-id.md), which replaced the rules above.

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -155,8 +156,9 @@ func (s *adminService) OverrideRecovery(
 	request *lacev1.OverrideRecoveryRequest,
 ) (*lacev1.OverrideRecoveryResponse, error) {
 	scope := request.GetScope()
-	if scope != lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS && scope != lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
-		return nil, newInvalidArgument("scope is %v, expected RECOVERY_SCOPE_SIBLINGS or RECOVERY_SCOPE_PEERS", scope)
+	if _, isKnown := lacev1.RecoveryScope_name[int32(scope)]; !isKnown || scope == 0 {
+		const format = "scope is %v, expected RECOVERY_SCOPE_SIBLINGS, RECOVERY_SCOPE_PEERS or RECOVERY_SCOPE_SURVIVOR"
+		return nil, newInvalidArgument(format, scope)
 	}
 	if request.NodeIndex != nil && int(request.GetNodeIndex()) != s.Self.NodeIndex {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition,
@@ -176,7 +178,16 @@ func (s *adminService) OverrideRecovery(
 	if err := s.logEssentialAccess(ctx, "override_recovery", detail); err != nil {
 		return nil, err
 	}
+	response := &lacev1.OverrideRecoveryResponse{NodeIndex: uint32(s.Self.NodeIndex)}
 	switch {
+	case scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SURVIVOR:
+		survivor, err := await(ctx, s.Sequencer.RecoverFromSurvivor)
+		if errors.Is(err, cluster.ErrNoSoleSurvivor) {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		} else if err != nil {
+			return nil, err
+		}
+		response.KeptSequence, response.Complete = survivor.Sequence, survivor.IsComplete
 	case scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS:
 		s.Replica.OverrideRecovery()
 		s.Sequencer.OverrideSiblings()
@@ -185,7 +196,7 @@ func (s *adminService) OverrideRecovery(
 	default:
 		s.Sequencer.OverridePeers()
 	}
-	return &lacev1.OverrideRecoveryResponse{}, nil
+	return response, nil
 }
 
 func (s *adminService) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.ReloadResponse, error) {

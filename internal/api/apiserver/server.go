@@ -68,6 +68,7 @@ type Sequencer interface {
 	GetAdoptedSequence(done func(sequence uint64, err error))
 	RotateKey(credential block.Credential, done func(error))
 	FinalizeUpgrade(done func(error))
+	RecoverFromSurvivor(done func(sequencer.Survivor, error))
 	OverrideSiblings()
 	OverridePeers()
 	ExcludePeers(members []block.MemberID)
@@ -173,7 +174,7 @@ func New(options Options) (*Server, error) {
 		Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
 		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
-		GetHistory: func() uint64 { return options.Sequencer.Status().History }, AreBlocksLost: shared.areBlocksLost,
+		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
 	})
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}

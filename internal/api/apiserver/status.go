@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -39,6 +40,9 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		Counters:          describeCounters(graph.Counters, own.Counters),
 
 		ReceivedBlocksByCreator: make(map[string]uint64, len(graph.ReceivedBlocksByCreator)),
+	}
+	if own.ClusterID != (clusterid.ID{}) {
+		response.Cluster.Id = own.ClusterID.String()
 	}
 	if own.LeaderIndex >= 0 {
 		response.Cluster.LeaderIndex = new(uint32(own.LeaderIndex))

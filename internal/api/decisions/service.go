@@ -33,7 +33,7 @@ type Options struct {
 	Store     *blockstore.Store
 	Replica   Replica
 	Sequencer Sequencer
-	// GetHistory returns sequencer.Status.History.
+	// GetHistory returns a number that changes with sequencer.Status.ClusterID.
 	GetHistory func() uint64
 	// AreBlocksLost reports whether neither the node nor its neighbors hold any of some blocks.
 	AreBlocksLost func(context.Context, ...block.ID) (bool, error)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -125,6 +127,9 @@ func install(staging string, directory *datadir.Directory, prepare func(staging 
 		}
 	}
 	if err := prepare(staging); err != nil {
+		return err
+	}
+	if err := clusterid.Offer(vfs.Default, filepath.Join(staging, datadir.Own), rand.Uint64()); err != nil {
 		return err
 	}
 	err := filepath.WalkDir(staging, func(path string, entry fs.DirEntry, err error) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -104,6 +105,11 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	err = cluster.CheckRecord(options.FS, locate(datadir.Own))
 	if errors.Is(err, cluster.ErrCorruptRecord) {
 		own.Problems, err = append(own.Problems, err.Error()), nil
+	}
+	if idErr := clusterid.Check(options.FS, locate(datadir.Own)); errors.Is(idErr, clusterid.ErrCorrupt) {
+		own.Problems = append(own.Problems, idErr.Error())
+	} else {
+		err = errors.Join(err, idErr)
 	}
 	report.RecordCount, report.ErasedCount = own.RecordCount, own.ErasedCount
 	for _, problem := range own.Problems {

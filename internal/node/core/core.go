@@ -100,7 +100,16 @@ func Open(options Options) (*Core, error) {
 	options.GraphMemory = cmp.Or(options.GraphMemory, &replica.Memory{})
 	c := &Core{keyring: options.Keyring, graphMemory: options.GraphMemory, Finalized: &protocol.Finalized{}}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	// This comes first, so that no component touches the files of a later release. Other errors recur below.
+	marks := datadir.Marks{FS: options.FS, Path: options.Directory}
+	isDiscarded, err := marks.DiscardIfDue()
+	if err != nil {
+		return c, err
+	} else if isDiscarded {
+		*options.GraphMemory = replica.Memory{}
+		logger.Error("the data directory was not of the siblings' cluster, so the node recovers as an empty one",
+			"has_discarded_data", marks.HasDiscardedData())
+	}
+	// This comes next, so that no component touches the files of a later release. Other errors recur below.
 	finalized, err := ownchain.ReadFinalized(ownchain.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Member: options.Self.Member,
@@ -121,7 +130,6 @@ func Open(options Options) (*Core, error) {
 	if c.Replica, err = c.openReplica(options, logger.With("component", "replica")); err != nil {
 		return c, fmt.Errorf("open replica: %w", err)
 	}
-	marks := datadir.Marks{FS: options.FS, Path: options.Directory}
 	c.Sequencer, err = sequencer.New(sequencer.Options{
 		Loop: options.SequencerLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
@@ -45,6 +46,14 @@ func (m Marks) IsBootstrap() bool {
 // MarkRestored durably records that the own chain may lack blocks that the organization has published.
 func (m Marks) MarkRestored() error {
 	return durable.ReplaceFile(m.FS, filepath.Join(m.Path, restoredName), nil)
+}
+
+// BeginRestore is MarkRestored for a stopped node, which then founds a new cluster with its siblings. nonce is random.
+func (m Marks) BeginRestore(nonce uint64) error {
+	if err := m.MarkRestored(); err != nil {
+		return err
+	}
+	return clusterid.Offer(m.FS, filepath.Join(m.Path, Own), nonce)
 }
 
 // IsRestored reports whether the directory may have the mark of MarkRestored.

@@ -69,6 +69,7 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitFlag("reload_failed", "Whether the last reload of the credentials failed.", s.HasReloadFailed)
 	e.emitFlag("archive_failed", "Whether the archive hangs, is full or is not mounted.",
 		s.Core != nil && s.Core.Store.ArchiveErr() != nil)
+	e.emitFlag("discarded_data", "Whether the data directory keeps content from before a restore.", s.HasDiscardedData)
 	e.emitFlag("disk_full", "Whether the node has released its reserve, and stores no more blocks.", s.IsDiskFull)
 	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {
 		e.emitGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))

@@ -22,6 +22,8 @@ type Snapshot struct {
 	IsReady bool
 	// IsDiskFull reports that the reserve is released.
 	IsDiskFull bool
+	// HasDiscardedData reports that the data directory keeps a disk's contents from before a restore.
+	HasDiscardedData bool
 	// HasReloadFailed reports that the node has refused its files at the last reload.
 	HasReloadFailed bool
 	// Core is nil while the data directory is closed.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
@@ -32,6 +34,8 @@ type fence struct {
 	siblings  siblings
 	consensus *consensus
 	record    *recordFile
+	// membership is part of each hello.
+	membership *clusterwire.Membership
 
 	// incarnation is this process's. It is fixed once Raft has started.
 	incarnation clusterwire.Incarnation
@@ -164,13 +168,13 @@ func (f *fence) announce() {
 	isStalled := f.consensus.getStallTicks() >= stalledWriteTicks ||
 		f.record.isProbeOverdue() && f.record.isDurablyUnpaired()
 	hello := clusterwire.Hello{
-		Identities: f.record.Identities, Certificates: f.record.Certificates,
+		Identities: f.record.Identities, Certificates: f.record.Certificates, Membership: *f.membership,
 		IsStarted: f.consensus.isStarted() && (!isStalled || f.record.isDurablyUnpaired()), IsStalled: isStalled,
 	}
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {
 			peer.hasSentHello = true
-			peer.outgoing.Add(f.addAges(hello))
+			peer.outgoing.Add(f.adaptHello(hello, peer))
 			peer.isFlushDue = true
 		}
 	}
@@ -178,6 +182,14 @@ func (f *fence) announce() {
 	for nodeIndex, generation := range hello.Generations {
 		f.Process.knownGenerations[nodeIndex].Store(generation)
 	}
+}
+
+// adaptHello keeps a sibling of protocol version 4, which reads no membership, from admitting an empty node.
+func (f *fence) adaptHello(hello clusterwire.Hello, peer *sibling) *clusterwire.Hello {
+	if peer.outgoing.Version < protocol.V5 && hello.Membership.State == clusterid.Empty {
+		hello.Incarnations[peer.nodeIndex] = clusterwire.Incarnation{}
+	}
+	return f.addAges(hello)
 }
 
 func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
@@ -204,15 +216,20 @@ func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
 			n.recovery.discardAnswer(each)
 			each.pendingRelease = nil // A relayed query has no session that would end.
 		}
-		mayAdmit := n.fence.mayAdmit(each)
-		if each.isAdmitted && (isReplaced || !mayAdmit) {
-			n.endSession(each)
-		}
-		if mayAdmit && !each.isAdmitted {
-			n.startSession(each)
-		}
+		n.updateSession(each, isReplaced)
 	}
 	return nil
+}
+
+// updateSession admits a sibling whose process counts, and that belongs to this node's cluster.
+func (n *Node) updateSession(peer *sibling, isOutdated bool) {
+	mayAdmit := n.fence.mayAdmit(peer) && n.membership.isSameCluster(&peer.hello.Membership)
+	if peer.isAdmitted && (isOutdated || !mayAdmit) {
+		n.endSession(peer)
+	}
+	if mayAdmit && !peer.isAdmitted {
+		n.startSession(peer)
+	}
 }
 
 // HandleLaterCertificate takes an authentic certificate of this node's index from a peer, and ends the process's part

@@ -26,7 +26,7 @@ func (fakeLink) VerifySiblingCertificate(_ int, encoding string) (uint64, error)
 
 func TestOnlyACertificateRaisesAGeneration(t *testing.T) {
 	for certificate, expected := range map[string]uint64{"": 0, "forged": 0, "renewed": 2} {
-		f := fence{Options: &Options{Process: new(Process)}, record: new(recordFile)}
+		f := fence{membership: &clusterwire.Membership{}, Options: &Options{Process: new(Process)}, record: new(recordFile)}
 		hello := &clusterwire.Hello{Certificates: clusterwire.Certificates{certificate, "", certificate}}
 		hello.Generations = [...]uint64{9, 9, 9}
 		hello.Incarnations = [...]clusterwire.Incarnation{{Generation: 9}, {Generation: 1}, {Generation: 9}}
@@ -44,7 +44,7 @@ func TestOnlyACertificateRaisesAGeneration(t *testing.T) {
 
 func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
 	peer := &sibling{nodeIndex: 1, connection: connection{link: fakeLink{}}}
-	f := fence{
+	f := fence{membership: &clusterwire.Membership{},
 		Options: &Options{Process: new(Process)}, record: new(recordFile), consensus: new(consensus),
 		siblings: siblings{peer, new(sibling)}, incarnation: clusterwire.Incarnation{Counter: 2},
 	}
@@ -69,7 +69,7 @@ func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
 		"both siblings know only from disks": {wait / 2, 0, false},
 	} {
 		clock := scheduler.New(0)
-		f := fence{
+		f := fence{membership: &clusterwire.Membership{},
 			Options: &Options{Process: new(Process), Executor: NewExecutor(clock.NewLoop(), Hooks{}), Random: clock.NewRandom()},
 			record:  new(recordFile), consensus: new(consensus), siblings: newSiblings(0),
 		}

@@ -37,13 +37,11 @@ func (v *linkVerifier) querySiblings() {
 	}
 }
 
-// handleQuery does not go by the logs alone, since Raft extends a short one into the new history. Only an unconfirmed
-// chain may lack the block: it has yet to adopt it, and signs nothing meanwhile. That chain must be current, since one
-// that a starting node has not applied yet contradicts nothing.
+// handleQuery lets only an unconfirmed chain lack the block: it has yet to adopt it, and signs nothing meanwhile. That
+// chain must be current, since one that a starting node has not applied yet contradicts nothing.
 func (v *linkVerifier) handleQuery(peer *sibling, query *clusterwire.HistoryQuery) error {
 	isHeld, isContradicted, err := v.Application.CompareBlock(query.OwnHead)
-	mayFollow := !isContradicted && !v.Application.GetChainState().IsConfirmed && v.consensus.isCaughtUp &&
-		getHistory(query.LastTerm) == getHistory(v.Log.Last().Term)
+	mayFollow := !isContradicted && !v.Application.GetChainState().IsConfirmed && v.consensus.isCaughtUp
 	if err == nil && (isHeld || mayFollow) {
 		peer.send(&clusterwire.HistoryAnswer{Round: query.Round, IsConditional: !isHeld, ChainHead: v.Application.GetHead()})
 	}

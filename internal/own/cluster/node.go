@@ -5,7 +5,7 @@
 // It departs from the library's defaults in these places, each of which gives its reason:
 //
 //	recovery.go    a starting node does not trust its own disk
-//	history.go     a restore moves to terms that no disk from before it has
+//	membership.go  a restore founds a new cluster, which admits no disk from before it
 //	fencing.go     only the latest process of a node index counts
 //	successors.go  a process gives up its index only to one that a sibling has seen running
 //	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
@@ -117,8 +117,10 @@ type Options struct {
 	Logger    *slog.Logger
 	// Bootstrap lets the node become the leader of three empty logs.
 	Bootstrap bool
-	Process   *Process
-	Graph     Graph
+	// IsRestored reports that Directory has the mark of a restore.
+	IsRestored bool
+	Process    *Process
+	Graph      Graph
 	// OwnHead, unless it is zero, is the last own block in Graph, which holds its links until that block is verified.
 	OwnHead block.ID
 }
@@ -149,6 +151,8 @@ type Node struct {
 	balancer  *balancer
 	verifier  *linkVerifier
 
+	membership *membership
+
 	leaderChangeCount uint64
 	// isExcluded is set once the node must no longer take part in Raft.
 	isExcluded bool
@@ -171,6 +175,11 @@ func Open(options Options) (*Node, error) {
 	n.consensus = &consensus{Options: n.options, siblings: n.siblings, record: n.record}
 	n.fence = &fence{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
 	n.recovery = &recovery{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
+	n.membership = &membership{Options: n.options, siblings: n.siblings, fence: n.fence}
+	if err := n.membership.load(); err != nil {
+		return nil, err
+	}
+	n.fence.membership, n.recovery.membership = &n.membership.Membership, n.membership
 	n.stopping = &stopping{siblings: n.siblings, recovery: n.recovery, record: n.record}
 	n.pairing = &pairing{
 		stopping:  n.stopping,
@@ -247,6 +256,10 @@ func (n *Node) Stop(reason error) {
 	if n.fence.incarnation == (clusterwire.Incarnation{}) {
 		return // Start has not run.
 	}
+	if errors.Is(reason, ErrDiscarded) {
+		n.options.Process.memory = memory{releaseSerial: n.pairing.releaseSerial}
+		return
+	}
 	saved := memory{
 		record:           new(n.record.record),
 		supersededReason: n.supersededReason,
@@ -310,6 +323,9 @@ func (n *Node) Counters() Counters {
 
 // DescribeWait says why the node cannot serve requests, or returns "".
 func (n *Node) DescribeWait() string {
+	if wait := n.membership.describeWait(n.consensus.isStarted()); wait != "" {
+		return wait
+	}
 	hasLeader := n.consensus.leader != raft.None
 	switch {
 	case !n.recovery.isComplete:
@@ -319,7 +335,7 @@ func (n *Node) DescribeWait() string {
 	case n.pairing.isBlocked():
 		return n.pairing.describeWait()
 	case !hasLeader && n.election.needsBootstrap():
-		return "a node with the bootstrap setting, because all three own chains are empty"
+		return bootstrapWait
 	case !hasLeader && !n.consensus.isCaughtUp || n.election.silentTicks >= maxSilentTicks:
 		return "a leader with a quorum, which needs a link to one sibling"
 	case n.election.unheardTicks > 0:
@@ -378,9 +394,11 @@ func (n *Node) IsPairingPending() bool { return n.IsParticipating() && n.stoppin
 
 // OverrideSiblings ends the wait for an unreachable sibling's answer or release.
 func (n *Node) OverrideSiblings() error {
-	if n.isExcluded {
+	if n.isExcluded || !n.membership.mayOverride() {
 		return nil
 	}
+	n.membership.IsOverridden = n.membership.Nonce != 0
+	n.fence.announce()
 	n.pairing.override()
 	return n.recovery.override()
 }
@@ -410,6 +428,9 @@ func (n *Node) Advance() error {
 		if err := n.advanceConsensus(); err != nil {
 			return err
 		}
+	}
+	if err := n.advanceMembership(); err != nil {
+		return err
 	}
 	n.finalizeBootstrap()
 	n.reportFinalization()

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// overrideTermIncrease makes it unlikely that a node reuses a term whose entries
-	// only an absent sibling holds, or a disk from before a restore.
+	// overrideTermIncrease makes it unlikely that a node reuses a term whose entries only an absent sibling holds.
 	overrideTermIncrease = 1 << 20
 	// maxReleaseTicks bounds the wait for paired siblings to release each other.
 	// An operator takes a ready node as the signal that the next may be stopped.
@@ -27,11 +26,12 @@ const (
 // neither campaigns nor votes for a shorter log than theirs until its own is as long.
 type recovery struct {
 	*Options
-	siblings  siblings
-	consensus *consensus
-	record    *recordFile
-	verifier  *linkVerifier
-	onStart   func(areSiblingsConfirmed bool)
+	siblings   siblings
+	consensus  *consensus
+	record     *recordFile
+	verifier   *linkVerifier
+	membership *membership
+	onStart    func(areSiblingsConfirmed bool)
 
 	isComplete bool
 	// isOverridden accepts the answers of fewer than both siblings.
@@ -42,14 +42,8 @@ type recovery struct {
 	// partnerTicks count while isAwaitingPartner.
 	partnerTicks int
 	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
-	unverifiedHead block.ID
-	// isHistoryUnverified keeps Raft from starting beside a held graph.
-	isHistoryUnverified bool
-	isGraphDiscarded    bool
-	// isHeadContradicted is set once a sibling of the same history has committed another block at that sequence.
-	isHeadContradicted bool
-	// dataPosition is an entry with data that hasData has found.
-	dataPosition raftlog.Position
+	unverifiedHead   block.ID
+	isGraphDiscarded bool
 }
 
 // resume starts Raft at once if the log still holds what this process has acknowledged.
@@ -128,20 +122,17 @@ func (r *recovery) answerQueries() error {
 
 func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnswer, err error) {
 	answer = &clusterwire.RecoveryAnswer{
-		Last:       r.Log.Last(),
-		FirstTerm:  r.getFirstTerm(),
-		Chain:      r.Application.GetChainState(),
-		HasPromise: r.record.Promise == peer.getRaftID(),
-		HasVoucher: r.record.Voucher == peer.getRaftID(),
-		IsExcluded: r.record.excludes(peer),
-		IsVolatile: !r.record.isDurable(),
-
-		IsUndisputed: r.isUndisputed(),
+		Last:         r.Log.Last(),
+		Chain:        r.Application.GetChainState(),
+		HasPromise:   r.record.Promise == peer.getRaftID(),
+		HasVoucher:   r.record.Voucher == peer.getRaftID(),
+		IsExcluded:   r.record.excludes(peer),
+		IsVolatile:   !r.record.isDurable(),
+		IsUndisputed: true,
 		IsStarted:    r.consensus.isStarted(),
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && (r.isComplete || r.isCoveredByThird(peer))
-	answer.HasNoData = !answer.Chain.IsConfirmed && !r.hasData()
 	if err := r.compareQueriedHead(peer, answer); err != nil {
 		return nil, err
 	}
@@ -161,9 +152,7 @@ func (r *recovery) isCoveredByThird(peer *sibling) bool {
 
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
 	if r.isComplete {
-		if answer.HasOwnHead {
-			r.releaseGraph()
-		}
+		r.releaseAcceptedGraph(answer)
 		return nil
 	}
 	peer.confirmedLast = nil
@@ -180,8 +169,15 @@ func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswe
 		answer.Last.Index = min(answer.Last.Index, earlier.Last.Index)
 	}
 	peer.answer = answer
-	r.compareHistories(peer)
-	return r.adoptTerm()
+	if err := r.adoptTerm(); err != nil {
+		return err
+	}
+	for _, each := range r.siblings {
+		if each.answer != nil {
+			r.releaseAcceptedGraph(each.answer)
+		}
+	}
+	return nil
 }
 
 // discardAnswer follows the replacement of either process. The sibling's
@@ -211,9 +207,6 @@ func (r *recovery) findVoucher() *sibling {
 			continue
 		}
 		other := r.siblings.getOther(peer).answer
-		if !r.hasValidAnswer(peer) || other == nil && r.isHistoryDisputed(peer) {
-			continue
-		}
 		if r.record.Promise == peer.getRaftID() || other != nil && !other.HasVoucher {
 			return peer
 		}
@@ -235,7 +228,7 @@ func (r *recovery) isAwaitingPartner() bool {
 // areAnswersConfirmed reports that no sibling has restarted together with this node. If partner's voucher would have
 // sufficed without the third node's answer, that answer counts only for a restore.
 func (r *recovery) areAnswersConfirmed(partner *sibling) bool {
-	isPartnerSufficient := partner != nil && r.record.Promise == partner.getRaftID() && !r.isHistoryDisputed(partner)
+	isPartnerSufficient := partner != nil && r.record.Promise == partner.getRaftID()
 	for _, peer := range r.siblings {
 		if peer.answer != nil && !peer.answer.Chain.IsConfirmed &&
 			(!isPartnerSufficient || peer == partner || peer.answer.Chain.IsRestored) {
@@ -249,17 +242,15 @@ func (r *recovery) areAnswersConfirmed(partner *sibling) bool {
 func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
-	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified ||
-		r.isAwaitingPartner() || r.findRival() != nil || r.findDisputedSibling() != nil {
+	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isAwaitingPartner() || r.membership.isEmpty() {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
-	own := r.getOwnPosition()
-	term := getValidTerm(own, r.siblings[0].answer, r.siblings[1].answer)
+	term := storedTerm
 	holdsMatches := true
 	areSiblingsConfirmed := !isAnswerMissing && r.areAnswersConfirmed(partner)
 	for _, peer := range r.siblings {
-		if !r.hasValidAnswer(peer) {
+		if peer.answer == nil {
 			continue
 		}
 		if err := r.Application.HandleRecoveryAnswer(peer.answer.Chain); err != nil {
@@ -270,17 +261,12 @@ func (r *recovery) adoptTerm() error {
 			return err
 		}
 		holdsMatches = holdsMatches && isHeld
-		term = max(term, getValidTerm(peer.answer, own, r.getThirdAnswer(peer)))
+		term = max(term, peer.answer.Term)
 	}
 	if isAnswerMissing {
 		term += overrideTermIncrease
 	} else if !holdsMatches {
 		term++ // A leader forgets what its followers hold only when it loses its term.
-	}
-	areLogsEmpty := r.Log.Last().Index == 0 && r.getTarget().Index == 0
-	if !areSiblingsConfirmed && (r.Application.GetChainState().IsRestored || areLogsEmpty && r.Bootstrap) {
-		// The entries that precede Node.BeginHistory must match none of a discarded log.
-		term += overrideTermIncrease + r.Random.Uint64N(overrideTermIncrease)
 	}
 	if term != storedTerm || vote == raft.None {
 		vote = getRaftID(r.Self.NodeIndex)
@@ -324,7 +310,7 @@ func (r *recovery) holdsEntry(position raftlog.Position) (bool, error) {
 // getTarget returns the position that the log must reach.
 func (r *recovery) getTarget() (target raftlog.Position) {
 	for _, peer := range r.siblings {
-		isCounted := r.hasValidAnswer(peer) && (peer.isAdmitted || !r.isOverridden)
+		isCounted := peer.answer != nil && (peer.isAdmitted || !r.isOverridden)
 		if isCounted && target.IsBefore(peer.answer.Last) {
 			target = peer.answer.Last
 		}
@@ -350,32 +336,15 @@ func (r *recovery) advance() {
 		return
 	}
 	r.isComplete = true
-	r.skipGraphOfOtherHistory()
 	r.Logger.Info("the own chain's log is recovered", "term", r.consensus.term, "last_index", r.Log.Last().Index)
 }
 
 func (r *recovery) describeWait() string {
 	switch {
-	case !r.consensus.isStarted() && r.isSelfOutvoted():
-		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
-			"keep a copy of its own chain, and empty its data directory"
-	case !r.consensus.isStarted() && r.findRival() != nil:
-		const format = "an operator, because either this disk or that of node %d is from before a restore, and the third " +
-			"is empty; keep a copy of the old one's own chain, and empty its data directory"
-		return fmt.Sprintf(format, r.findRival().nodeIndex)
-	case !r.consensus.isStarted() && r.findDisputedSibling() != nil:
-		const format = "node %d to compare its history with a sibling's, beside an empty disk; if it asks for an operator, " +
-			"find the node whose disk is from before a restore, keep a copy of its own chain, and empty its data directory"
-		return fmt.Sprintf(format, r.findDisputedSibling().nodeIndex)
 	case r.isAwaitingPartner():
 		return "a sibling to recover from its partner, for a few seconds at most"
-	case !r.consensus.isStarted() && r.findSilentSibling() == nil:
-		const format = "a sibling's chain to hold own block %s; if this disk is from before a restore that has lost " +
-			"that block, keep a copy of its own chain, and empty its data directory"
-		return fmt.Sprintf(format, r.unverifiedHead)
-	case !r.consensus.isStarted():
-		const format = "an answer from node %d, because this node cannot tell whether its disk was rolled back"
-		return fmt.Sprintf(format, r.findSilentSibling().nodeIndex)
+	case !r.consensus.isStarted() && r.findSilentSibling() != nil:
+		return fmt.Sprintf(silentSiblingFormat, r.findSilentSibling().nodeIndex)
 	case r.isAwaitingRelease():
 		return "its siblings to end the pairing that they began in its absence"
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -106,6 +107,13 @@ func codeCounters(c *binenc.Codec, counters ...*uint64) {
 	}
 }
 
+// codeRetired reads or writes a field that only protocol version 4 has.
+func codeRetired[T any](c *binenc.Codec, code func(*T), field *T) {
+	if c.Version < protocol.V5 {
+		code(field)
+	}
+}
+
 func codeIncarnation(c *binenc.Codec, incarnation *Incarnation) {
 	c.CodeInteger(&incarnation.Generation)
 	c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
@@ -121,6 +129,13 @@ func (m *Hello) code(c *binenc.Codec) {
 	m.Certificates.Code(c)
 	c.CodeBool(&m.IsStarted)
 	c.CodeBool(&m.IsStalled)
+	if c.Version >= protocol.V5 {
+		m.Membership.Code(c)
+		c.CodeBool(&m.Membership.IsBootstrap)
+		c.CodeBool(&m.Membership.IsOverridden)
+	} else if c.IsDecoding {
+		m.Membership.State = clusterid.Member
+	}
 }
 
 // Code reads or writes the certificates.
@@ -228,7 +243,8 @@ func (m *RecoveryQuery) code(c *binenc.Codec) {
 }
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {
-	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index, &m.FirstTerm)
+	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index)
+	codeRetired(c, c.CodeInteger, &m.FirstTerm)
 	c.CodeBool(&m.HasPromise)
 	c.CodeBool(&m.IsExcluded)
 	c.CodeBool(&m.HasVoucher)
@@ -237,9 +253,9 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.Chain.IsEmpty)
 	c.CodeBool(&m.HasOwnHead)
 	c.CodeBool(&m.ContradictsOwnHead)
-	c.CodeBool(&m.HasNoData)
+	codeRetired(c, c.CodeBool, &m.HasNoData)
 	c.CodeBool(&m.IsVolatile)
-	c.CodeBool(&m.IsUndisputed)
+	codeRetired(c, c.CodeBool, &m.IsUndisputed)
 	c.CodeBool(&m.IsStarted)
 }
 
@@ -258,7 +274,7 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	c.CodeBool(&m.ReachesThird)
 	binenc.CodeList(c, &m.SigningKeys, maxKeyCount, func(key *block.PublicKey) { c.CodeArray(key[:]) })
 	c.CodeBool(&m.HasLedWithOverride)
-	c.CodeInteger(&m.DrawnHistory)
+	codeRetired(c, c.CodeInteger, &m.DrawnHistory)
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {

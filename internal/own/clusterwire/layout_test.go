@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -23,6 +24,9 @@ func fillValue(value reflect.Value, counter *uint64) {
 		value.SetBool(true)
 	case reflect.Int, reflect.Int64:
 		value.SetInt(int64(*counter))
+		if value.Type() == reflect.TypeFor[clusterid.State]() {
+			value.SetInt(int64(clusterid.Member))
+		}
 	case reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 		fillValue(value.Index(0), counter)
@@ -51,6 +55,12 @@ func createSamples() (samples []Message) {
 	for _, prototype := range prototypes {
 		sample := reflect.New(reflect.TypeOf(prototype).Elem())
 		fillValue(sample.Elem(), new(uint64))
+		// Only protocol version 4 has these.
+		for _, name := range []string{"FirstTerm", "HasNoData", "IsUndisputed", "DrawnHistory"} {
+			if field := sample.Elem().FieldByName(name); field.IsValid() {
+				field.SetZero()
+			}
+		}
 		samples = append(samples, sample.Interface().(Message))
 	}
 	return samples

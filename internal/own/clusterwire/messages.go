@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -50,6 +51,15 @@ type Hello struct {
 	// Ages has the time, in microseconds, since each of Identities.Incarnations was drawn. It is 0 for one that the
 	// sender knows only from a disk.
 	Ages [network.NodeCount]uint64
+	// Membership is that of a member of the cluster with the zero ID in protocol version 4.
+	Membership Membership
+}
+
+// Membership says which cluster the sender belongs to.
+type Membership struct {
+	clusterid.Record
+	// IsBootstrap reports that the sender may found a cluster of empty nodes, and IsOverridden one of two nodes.
+	IsBootstrap, IsOverridden bool
 }
 
 // Certificates has one encoded mesh certificate, or "", by node index.
@@ -176,8 +186,9 @@ type RecoveryQuery struct {
 type RecoveryAnswer struct {
 	Term uint64
 	Last raftlog.Position
-	// FirstTerm is the term of the first entry, or 0. It is random, and so identifies the bootstrap that began the log.
-	FirstTerm uint64
+	// FirstTerm, HasNoData and IsUndisputed exist only in protocol version 4, which infers the cluster from them.
+	FirstTerm               uint64
+	HasNoData, IsUndisputed bool
 	// Match is the entry that the sender, if it is the leader, believes the receiver to hold.
 	Match raftlog.Position
 	Chain ChainState
@@ -188,13 +199,8 @@ type RecoveryAnswer struct {
 	// HasOwnHead reports that the sender's chain holds the OwnHead of the query, and ContradictsOwnHead another block
 	// at its sequence.
 	HasOwnHead, ContradictsOwnHead bool
-	// HasNoData reports that the sender's log has only the empty entries with which terms begin, and that its chain
-	// is unconfirmed.
-	HasNoData bool
 	// IsVolatile reports that a crash can make the sender forget the receiver's process.
 	IsVolatile bool
-	// IsUndisputed reports that the sender has started Raft, or has both answers and finds no rival to its history.
-	IsUndisputed bool
 	// IsStarted reports that the sender has started Raft, so that Term is not only what its disk says.
 	IsStarted bool
 }
@@ -229,7 +235,7 @@ type ConfirmationQuery struct {
 	SigningKeys []block.PublicKey
 	// HasLedWithOverride reports that the sender has led while the operator had overridden its wait for a sibling.
 	HasLedWithOverride bool
-	// DrawnHistory is the history that a leader has drawn since the sender's start or last confirmation, or 0.
+	// DrawnHistory exists only in protocol version 4.
 	DrawnHistory uint64
 }
 
@@ -244,11 +250,11 @@ type PeerReport struct {
 // ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round. Sequence is its head.
 type ConfirmationAnswer struct{ Round, Sequence uint64 }
 
-// HistoryQuery asks whether the sender's graph, whose last own block is OwnHead, belongs to the receiver's history.
+// HistoryQuery asks whether the sender's graph, whose last own block is OwnHead, agrees with the receiver's chain.
 type HistoryQuery struct {
 	Round   uint64
 	OwnHead block.ID
-	// LastTerm is that of the last entry in the sender's log.
+	// LastTerm is that of the last entry in the sender's log. Only protocol version 4 reads it.
 	LastTerm uint64
 }
 

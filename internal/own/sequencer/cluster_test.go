@@ -169,6 +169,7 @@ func (n *node) start() {
 	n.store = testnetwork.Must(
 		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: c.consortium.ID}),
 	)
+	_, _ = n.getMarks().DiscardIfDue() // After an error, sequencer.New fails too.
 	n.loop, n.fetchedCount = c.clock.NewLoop(), 0
 	options := sequencer.Options{
 		Loop:            n.loop,

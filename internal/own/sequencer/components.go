@@ -18,9 +18,8 @@ type clusterNode interface {
 	LeaderIndex() int
 	Term() uint64
 	AppliedTerm() uint64
-	History() uint64
-	BeginHistory() error
-	FindNodeWithoutTerm() int
+	DescribeFoundingWait() string
+	RequestNewCluster() error
 	IsGraphHeld() bool
 	IsGraphVerified() bool
 	ReleaseGraph()

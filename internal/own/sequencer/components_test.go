@@ -83,7 +83,8 @@ func (f *fixture) createComponents() *Sequencer {
 func (f *fixture) IsLeader() bool                          { return f.isLeader }
 func (f *fixture) IsOwnChainRecovered() bool               { return true }
 func (f *fixture) IsRecovered() bool                       { return true }
-func (f *fixture) History() uint64                         { return 1 }
+func (f *fixture) DescribeFoundingWait() string            { return "" }
+func (f *fixture) RequestNewCluster() error                { return nil }
 func (f *fixture) IsCaughtUp() bool                        { return true }
 func (f *fixture) SelectFastSibling() (int, time.Duration) { return -1, 0 }
 func (f *fixture) IsLinked(int) bool                       { return true }
@@ -388,7 +389,7 @@ func TestLeaderAssumesARestoreOnlyAfterABarrier(t *testing.T) {
 	published := f.consortium.Members[0].NewChain().Extend(2)
 	f.requireNoError(f.options.Store.Append([]*block.HashedRange{published}, f.clock.Now()))
 	leader, confirmer := &deposedLeader{fixture: f}, f.createComponents().confirmer
-	confirmer.node, confirmer.previousHistory = leader, leader.History()
+	confirmer.node = leader
 	f.requireNoError(confirmer.confirmChain())
 	if confirmer.isRestored {
 		t.Fatal("isRestored is set before the barrier")

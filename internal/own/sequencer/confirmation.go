@@ -62,7 +62,7 @@ type confirmer struct {
 	dueAnswers [network.NodeCount]*clusterwire.ConfirmationAnswer
 	// isOverridden skips the peers' report until the next withdrawal. With isRestored, it skips only each peer's third node.
 	isOverridden bool
-	// areSiblingsOverridden lets a new history begin on two nodes.
+	// areSiblingsOverridden skips each peer's third node, whose report comes through the third sibling.
 	areSiblingsOverridden bool
 	// hasLedWithOverride passes areSiblingsOverridden to the next leader, since this one may yield before it confirms.
 	hasLedWithOverride bool
@@ -71,11 +71,7 @@ type confirmer struct {
 	isBootstrap bool
 	// isRestoreSuspended is set from the confirmation of a barred member's restore until that of an unbarred one.
 	isRestoreSuspended bool
-	// previousHistory is the log's history at the node's start or at the last confirmation.
-	previousHistory uint64
-	// drawnHistory is the last history that this node has drawn, or has led after a sibling drew it, since then.
-	drawnHistory uint64
-	waitingFor   string
+	waitingFor         string
 
 	alarm      string
 	isExcluded bool
@@ -124,7 +120,6 @@ func (c *confirmer) recordSiblingState(state clusterwire.ChainState) error {
 
 func (c *confirmer) start(areSiblingsConfirmed bool) {
 	c.isConfirmed = areSiblingsConfirmed && len(c.restarts) == 0
-	c.previousHistory = c.node.History()
 	if !areSiblingsConfirmed {
 		c.restarts = append(c.restarts, c.processID)
 	}
@@ -155,7 +150,6 @@ func (c *confirmer) query(nodeIndex int) {
 		SigningKeys:   c.adopter.listInstalledKeys(),
 
 		HasLedWithOverride: c.hasLedWithOverride,
-		DrawnHistory:       c.drawnHistory,
 	})
 }
 
@@ -247,7 +241,6 @@ func (c *confirmer) confirm(sequence uint64) {
 	}
 	c.isConfirmed, c.confirmedSequence = true, sequence
 	c.isOverridden, c.areSiblingsOverridden, c.hasLedWithOverride = false, false, false
-	c.previousHistory, c.drawnHistory = c.node.History(), 0
 	c.waitingFor = ""
 	c.reports = newPeerReports(c.executor, c.graph)
 }
@@ -282,8 +275,9 @@ func (c *confirmer) confirmChain() error {
 	if c.adopter.isProposing() || c.alarm != "" || c.node.AppliedTerm() != c.node.Term() {
 		return nil
 	}
-	if isSeparate, err := c.separateHistory(); !isSeparate {
-		return err
+	if wait := c.node.DescribeFoundingWait(); wait != "" {
+		c.waitingFor = wait
+		return nil
 	}
 	// The graph's recovery refers to a head of the store, so the head is read again after it.
 	missingReport := c.describeMissingReport(c.getStoreHead().Sequence)
@@ -298,8 +292,10 @@ func (c *confirmer) confirmChain() error {
 		} else if !c.isBarred() { // The graph of a barred member can hold blocks of a stolen key.
 			// A log that has lost published blocks was restored, even if from volume snapshots.
 			c.checkUnappliedBlock(storeHead, func(uint64) error {
-				defer c.querySiblings()
-				return c.recordRestore()
+				if c.isRestored {
+					return nil
+				}
+				return c.beginRestore()
 			})
 		}
 	case missingReport != "":

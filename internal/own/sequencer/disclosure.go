@@ -14,7 +14,7 @@ import (
 // needs no search for answers, and the log marks a record before that salt leaves.
 //
 // A missing mark proves nothing for a record from before the marks, or from before a restore, which can have lost it. So a
-// record is tracked only in the history of the chain in which it was appended, to which its metadata salt is bound. See
+// record is tracked only in the cluster in which it was appended, to which its metadata salt is bound. See
 // journal/disclosure-marks.md.
 
 const (
@@ -41,14 +41,14 @@ func (s *Sequencer) getTrackingHistory() *uint64 {
 	}
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
-	return new(s.status.History)
+	return new(s.status.ClusterID.Nonce)
 }
 
 // setUndisclosed completes a record that was just read.
 func (s *Sequencer) setUndisclosed(content *Content) {
 	salt := content.Record.Metadata.Salt
 	content.IsUndisclosed = content.State == ContentAvailable && len(content.Tags) == 0 && !content.HasDisclosureMark &&
-		bindHistory(salt, s.node.History()) == salt
+		bindHistory(salt, s.node.ClusterID().Nonce) == salt
 }
 
 // MarkDisclosed must succeed before the terms salt of a record with Content.IsUndisclosed leaves the node. It appends no

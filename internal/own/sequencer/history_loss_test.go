@@ -10,15 +10,6 @@ import (
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
-// With an unsafe override, the scenarios of this file lose acknowledged records. testdata/known-issues runs those cases.
-
-func skipKnownIssue(t *testing.T) {
-	t.Helper()
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
-}
-
 // checkRecordsAvailable fails the test unless the node has the content of each block of ids.
 func (n *node) checkRecordsAvailable(ids []block.ID) {
 	n.cluster.Helper()
@@ -78,7 +69,6 @@ type partialCopyScenario struct {
 }
 
 func (s partialCopyScenario) run(t *testing.T) {
-	// The old history is the higher one in about half of the seeds.
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := startCluster(t, seed)
@@ -91,11 +81,9 @@ func (s partialCopyScenario) run(t *testing.T) {
 				c.raiseTermByOverrides()
 			}
 			completeSnapshot := stale.disk.TakeSnapshot()
-			oldHistory := partner.Status().History
 			c.startRestored(nil)
 			c.waitUntilReady()
 			c.configure = func(options *sequencer.Options) { options.Bootstrap = false }
-			newHistory := partner.Status().History
 			ids := partner.appendRecords(10)
 			c.checkAcknowledged()
 
@@ -114,13 +102,11 @@ func (s partialCopyScenario) run(t *testing.T) {
 			c.startAll()
 			c.waitUntilReady()
 			c.checkAcknowledged()
-			t.Logf("history %d precedes the restore, %d follows it, and %d follows the first rollback",
-				oldHistory, newHistory, partner.Status().History)
 
 			c.killAll()
 			stale.disk.Restore(completeSnapshot)
 			c.startAll()
-			c.wipeUntilReady(stale)
+			c.waitUntilReady()
 			partner.checkRecordsAvailable(ids)
 		})
 	}
@@ -138,7 +124,7 @@ func TestPartialCopyThatStartsOnAVoucherLosesNoRecord(t *testing.T) {
 }
 
 func TestPartialCopyThatStartsOnAnOverrideLosesNoRecord(t *testing.T) {
-	skipKnownIssue(t)
+	t.Parallel()
 	partialCopyScenario{startsOnOverride: true, hasEarlierOverrides: true}.run(t)
 }
 
@@ -167,9 +153,7 @@ func runOverriddenRestoreScenario(t *testing.T, isThirdReady bool) {
 	c.killAll()
 	rolledBack.disk.Restore(snapshot)
 	c.startAll()
-	c.clock.RunFor(5 * time.Second)
-	t.Logf("the node with the records waits for %q", holder.Status().WaitingFor)
-	c.wipeUntilReady(holder)
+	c.waitUntilReady()
 	holder.checkRecordsAvailable(ids)
 }
 
@@ -179,6 +163,6 @@ func TestOverriddenRestoreSurvivesARollbackOnceAllAreReady(t *testing.T) {
 }
 
 func TestOverriddenRestoreSurvivesARollbackBeforeAllAreReady(t *testing.T) {
-	skipKnownIssue(t)
+	t.Parallel()
 	runOverriddenRestoreScenario(t, false)
 }

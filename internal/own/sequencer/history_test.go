@@ -20,7 +20,7 @@ func (c *cluster) startRestored(backup map[string]*bytes.Buffer) {
 	clear(c.acknowledged)
 	for _, member := range c.nodes {
 		if backup != nil {
-			c.checkError(member.getMarks().MarkRestored(), nil)
+			c.checkError(member.getMarks().BeginRestore(c.random.Uint64()), nil)
 		}
 	}
 	c.startAll()
@@ -76,13 +76,8 @@ func TestDiskFromBeforeARestoreDestroysNoLaterRecord(t *testing.T) {
 						t.Fatalf("block %d has state %d and error %v, expected its record", id.Sequence, content.State, err)
 					}
 				}
-				if waitingFor := stale.Status().WaitingFor; waitingFor != "" {
-					if !strings.HasPrefix(waitingFor, "an operator") {
-						t.Fatalf("the rolled-back node waits for %q, expected it to be ready or to need an operator", waitingFor)
-					}
-					stale.kill()
-					stale.disk.Wipe()
-					stale.start()
+				if !stale.getMarks().HasDiscardedData() {
+					t.Fatal("the rolled-back node has not moved its data aside")
 				}
 				c.checkAcknowledged()
 			})
@@ -98,11 +93,10 @@ func TestRestoreSurvivesAPowerLossAtEachStep(t *testing.T) {
 		backup, payload := c.nodes[0].takeBackup(), c.acknowledged[kept]
 		c.nodes[0].appendRecords(5)
 		c.checkAcknowledged()
+		backupID := c.nodes[0].Status().ClusterID
 		c.startRestored(backup)
 		c.acknowledged[kept] = payload
-		c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
-		firstTerm := c.findLeader().Status().Term
-		c.waitUntil("a new history", func() bool { return c.nodes[step%3].Status().Term>>32 > firstTerm>>32 })
+		c.waitUntil("a new cluster", func() bool { return c.nodes[step%3].Status().ClusterID != backupID })
 		c.clock.RunFor(time.Duration(step) * 100 * time.Microsecond)
 		for _, member := range c.nodes {
 			member.powerOff()
@@ -114,16 +108,15 @@ func TestRestoreSurvivesAPowerLossAtEachStep(t *testing.T) {
 	}
 }
 
-func TestRestoreNeedsAllThreeLogsUnlessOverridden(t *testing.T) {
+func TestRestoreNeedsAllThreeNodesUnlessOverridden(t *testing.T) {
 	c := startCluster(t, 1)
 	c.nodes[0].appendRecords(5)
 	c.checkAcknowledged()
 	c.startRestored(c.nodes[0].takeBackup())
-	c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
-	leader, _, absent := c.getRoles()
+	leader, absent := c.nodes[0], c.nodes[2]
 	absent.kill()
 	c.clock.RunFor(20 * time.Second)
-	leader.checkWaiting(fmt.Sprintf("node %d to store the log", absent.peer.NodeIndex))
+	leader.checkWaiting("node 2")
 	for _, member := range c.nodes {
 		member.OverrideSiblings()
 	}
@@ -324,7 +317,6 @@ func TestTwoNodesContinueIfTheLeaderFailsRightAfterABootstrap(t *testing.T) {
 
 func TestVoucherOnADiskFromBeforeARestoreDoesNotStopItsSiblings(t *testing.T) {
 	t.Parallel()
-	// The old disk's history is the higher one in about half of the seeds.
 	for seed := range testtool.SelectCaseCount[uint64](16) {
 		c := startCluster(t, seed)
 		stale, partner, third := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -354,7 +346,6 @@ func TestVoucherOnADiskFromBeforeARestoreDoesNotStopItsSiblings(t *testing.T) {
 
 func TestOverrideAtAnIntactNodeLetsNoDiskFromBeforeARestoreWin(t *testing.T) {
 	t.Parallel()
-	// The old disk's history is the higher one in about half of the seeds.
 	for seed := range testtool.SelectCaseCount[uint64](12) {
 		c := startCluster(t, seed)
 		stale, overridden, late := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -400,15 +391,19 @@ func TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords(t *testing.T) {
 		holder.start()
 		lagging.start()
 		c.clock.RunFor(time.Second)
-		lagging.OverrideSiblings()
-		c.clock.RunFor(time.Second)
+		for range 2 { // The first discards its copy of the backup.
+			lagging.OverrideSiblings()
+			c.clock.RunFor(2 * time.Second)
+		}
 		if isThirdReplaced {
 			third.disk.Wipe()
 		} else {
 			holder.OverrideSiblings()
 			c.waitUntil("a ready node", lagging.isReady)
 		}
-		third.start()
+		if third.start(); isThirdReplaced { // The lagging node has discarded its data too.
+			c.recoverFrom(holder)
+		}
 		c.waitUntilReady()
 		c.checkAcknowledged()
 	}
@@ -416,7 +411,6 @@ func TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords(t *testing.T) {
 
 func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 	t.Parallel()
-	// The old disk's history is the higher one in about half of the seeds.
 	for seed := range testtool.SelectCaseCount[uint64](16) {
 		c := startCluster(t, seed)
 		stale, intact, empty := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -442,27 +436,21 @@ func TestDiskFromBeforeARestoreWinsNoElectionWithAnEmptyNode(t *testing.T) {
 		if status := intact.Status(); status.Alarm != "" || status.LeaderIndex == stale.peer.NodeIndex {
 			t.Fatalf("seed %d: the intact node has status %+v, expected no alarm and another leader", seed, status)
 		}
-		if *runsKnownIssues && !isJointRestart && !intact.isReady() { // It is expected to fail.
-			t.Errorf("seed %d: the running node is not ready beside the old disk", seed)
-		}
-		stale.kill()
-		stale.disk.Wipe()
-		stale.start()
+		c.recoverFrom(intact) // Two disks are lost.
 		c.checkAcknowledged()
 
-		// The log must not have continued in the old disk's history.
+		// The log must not have continued in the old disk's cluster.
 		c.killAll()
 		stale.disk.Restore(laterSnapshot)
 		c.startAll()
-		c.wipeUntilReady(stale)
+		c.waitUntilReady()
 		c.checkAcknowledged()
 	}
 }
 
-// The snapshot is of a replaced disk that has taken the cluster's term, but has copied no entry of its history yet.
-func TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory(t *testing.T) {
+// The snapshot is of a replaced disk that has taken the cluster's term, but has copied no entry yet.
+func TestTermOnADiskFromBeforeARestoreLosesNoRecord(t *testing.T) {
 	t.Parallel()
-	// The old history is the higher one in about half of the seeds.
 	for seed := range testtool.SelectCaseCount[uint64](18) {
 		c := startCluster(t, seed)
 		_, stale, intact := c.getRoles()
@@ -497,7 +485,7 @@ func TestTermOnADiskFromBeforeARestoreReturnsNoOldHistory(t *testing.T) {
 				c.clock.RunFor(time.Second)
 			}
 			c.startAll()
-			c.wipeUntilReady(stale)
+			c.waitUntilReady()
 			c.checkAcknowledged()
 		}
 	}

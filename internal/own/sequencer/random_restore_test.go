@@ -53,7 +53,7 @@ func (c *cluster) wipeUntilReady(candidates ...*node) {
 	c.waitUntilReady()
 }
 
-// Each seed restores one backup or bootstraps, three times. One disk from an earlier history can return during each
+// Each seed restores one backup or bootstraps, three times. One disk from an earlier cluster can return during each
 // restore, and one does after it, in half of the cases first beside an empty node.
 func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 	t.Parallel()
@@ -87,7 +87,7 @@ func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 				c.restoreAll(source)
 				clear(c.acknowledged)
 				for _, member := range c.nodes {
-					c.checkError(member.getMarks().MarkRestored(), nil)
+					c.checkError(member.getMarks().BeginRestore(c.random.Uint64()), nil)
 					member.start()
 				}
 				stale := c.nodes[c.random.IntN(3)]
@@ -96,7 +96,7 @@ func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 						rollBack(member)
 					}
 				})
-				c.wipeUntilReady(c.nodes[:]...)
+				c.wipeUntilReady(stale)
 				isBootstrap = false
 				appendAndCheck()
 
@@ -108,12 +108,7 @@ func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 					rollBack(stale)
 					empty.disk.Wipe()
 					c.injectFaults(14, nil, func(*node) {})
-					if c.clock.RunFor(20 * time.Second); !empty.isReady() {
-						stale.kill()
-						stale.disk.Wipe()
-						stale.start()
-					}
-					c.wipeUntilReady(stale)
+					c.recoverFrom(c.nodes[(stale.peer.NodeIndex+2)%3])
 					c.checkAcknowledged()
 				}
 
@@ -124,7 +119,7 @@ func TestRandomRestoresBesideOneOldDiskLoseNoLaterRecord(t *testing.T) {
 				rollBack(stale)
 				intact := slices.DeleteFunc(slices.Clone(c.nodes[:]), func(member *node) bool { return member == stale })
 				c.injectFaults(14, intact, func(*node) {})
-				c.wipeUntilReady(stale)
+				c.waitUntilReady()
 				c.checkAcknowledged()
 			}
 		})

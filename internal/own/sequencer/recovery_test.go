@@ -135,7 +135,9 @@ func TestEmptyPeerSetConfirmsOnlyAChainThatNoOtherMemberCanHold(t *testing.T) {
 						member.disk.Wipe()
 					}
 				}
-				c.configure = func(options *sequencer.Options) { options.IsRestored = options.Self.NodeIndex < test.restoredCount }
+				for _, member := range c.nodes[:test.restoredCount] {
+					c.checkError(member.getMarks().BeginRestore(c.random.Uint64()), nil)
+				}
 				// After the first round, each node has the log and can lead.
 				for range 2 {
 					c.killAll()

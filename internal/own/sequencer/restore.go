@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
 // Marks keeps Options.IsRestored and Options.Bootstrap across restarts. Each change is durable when its method returns.
@@ -16,8 +15,8 @@ type Marks interface {
 	ClearMarks() error
 }
 
-// getUnverifiedHead returns the graph's last own block, if the disk could be from a history that its siblings have
-// discarded. A restored disk is the operator's choice, and a barred member's graph can hold blocks of a stolen key.
+// getUnverifiedHead returns the graph's last own block, if the disk could be from before a
+// restore. A restored disk is the operator's choice, and a barred member's graph can hold blocks of a stolen key.
 func (o *Options) getUnverifiedHead() block.ID {
 	if o.IsRestored || o.Graph.IsBarred(o.Self.Member) {
 		return block.ID{}
@@ -60,50 +59,61 @@ func (c *confirmer) resumeRestore() error {
 	if !c.isRestoreSuspended || c.isBarred() || c.isRestored && !c.isConfirmed {
 		return nil
 	}
-	// The ID must be new to the siblings, since one that is still barred would confirm the chain again.
+	c.withdrawByItself()
+	return c.recordRestore()
+}
+
+// withdrawByItself ends the confirmation of all three nodes without a restart.
+func (c *confirmer) withdrawByItself() {
+	// The ID must be new to the siblings, since one that is still confirmed would confirm the chain again.
 	const roundShift = 32
 	c.withdraw(c.processID ^ (c.round+1)<<roundShift)
 	c.isOverridden = false
-	return c.recordRestore()
 }
 
 func (c *confirmer) overrideSiblings() { c.areSiblingsOverridden = !c.isConfirmed }
 
-// separateHistory takes the leader's next step toward a history that all three logs share with no disk from before a
-// restore or a bootstrap. It reports whether they have one, or need none.
-func (c *confirmer) separateHistory() (isSeparate bool, _ error) {
-	isNewChain := c.chain.Head().Sequence == 0 && (c.isBootstrap || c.previousHistory == 0)
-	if !c.isRestored && !isNewChain {
-		return true, nil
+// beginRestore treats a running node as restored, and makes it found a new cluster with its siblings.
+func (c *confirmer) beginRestore() error {
+	c.withdrawByItself()
+	if err := c.recordRestore(); err != nil {
+		return err
 	}
-	isHistoryNew := c.isHistoryNew()
-	if isHistoryNew {
-		c.drawnHistory = c.node.History() // The sibling that drew it may stop before the confirmation.
-	}
-	if nodeIndex := c.node.FindNodeWithoutTerm(); nodeIndex != cluster.NoNode && !c.areSiblingsOverridden {
-		c.waitingFor = fmt.Sprintf("node %d to store the log, because a restore or a bootstrap needs all three", nodeIndex)
-		return false, nil
-	}
-	if isHistoryNew {
-		return true, nil
-	}
-	if err := c.node.BeginHistory(); err != nil {
-		return false, err
-	}
-	c.drawnHistory = c.node.History()
-	c.querySiblings()
-	return false, nil
+	defer c.querySiblings()
+	return c.node.RequestNewCluster()
 }
 
-// isHistoryNew reports whether a leader of this restore or bootstrap has drawn the current history. Any other can have
-// come with the term of a disk from before it.
-func (c *confirmer) isHistoryNew() bool {
-	history := c.node.History()
-	isDrawn := history == c.drawnHistory
-	for _, nodeIndex := range c.node.SiblingIndexes() {
-		isDrawn = isDrawn || history == c.reports.getSiblingQuery(nodeIndex).DrawnHistory
+// Survivor describes the node from which an organization continues after the loss of the other two.
+type Survivor struct {
+	// Sequence is an own block up to which the node has every record. Its log can hold later ones.
+	Sequence uint64
+	// IsComplete reports that the node was paired, and so has every acknowledged record.
+	IsComplete bool
+}
+
+// RecoverFromSurvivor continues the organization from this node's disk, in a new cluster and as after a restore. It
+// fails with cluster.ErrNoSoleSurvivor unless both siblings are linked and have lost their data.
+func (s *Sequencer) RecoverFromSurvivor(done func(Survivor, error)) {
+	request := s.operations.admit(0, func(err error) { done(Survivor{}, err) })
+	if request == nil {
+		return
 	}
-	return isDrawn && history > c.previousHistory
+	s.postOperation(request, func() error { return nil }, func() error {
+		isComplete, err := s.node.CheckSoleSurvivor()
+		if err != nil {
+			request.fail(err)
+			return nil
+		}
+		survivor := Survivor{s.chain.Head().Sequence, isComplete}
+		s.confirmer.logger.Warn("the operator continues the organization from this node alone", "sequence", survivor.Sequence)
+		if err := s.confirmer.beginRestore(); err != nil {
+			return err
+		}
+		if request.finish() {
+			done(survivor, nil)
+		}
+		return nil
+	})
 }
 
 // GetAdoptedSequence returns a sequence that no adopted block exceeds. Such a block has no record and no idempotency

@@ -215,6 +215,7 @@ func New(options Options) (*Sequencer, error) {
 		Random:      random,
 		Logger:      options.Logger,
 		Bootstrap:   options.Bootstrap,
+		IsRestored:  options.IsRestored,
 		OwnHead:     options.getUnverifiedHead(),
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ func (s *Sequencer) updateStatus() {
 		Role:               s.getRole(),
 		LeaderIndex:        s.node.LeaderIndex(),
 		Term:               s.node.Term(),
-		History:            s.node.History(),
+		ClusterID:          s.node.ClusterID(),
 		IsPaired:           s.node.IsPaired(),
 		HasPairingState:    s.node.HasPairingState(),
 		Head:               chain.Head(),

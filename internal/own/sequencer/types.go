@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -136,8 +137,8 @@ type Status struct {
 	// LeaderIndex is the leader's node index, or -1.
 	LeaderIndex int
 	Term        uint64
-	// History changes with each restore or bootstrap that the nodes know of.
-	History uint64
+	// ClusterID changes with each restore that the nodes know of, and only while the chain is unconfirmed.
+	ClusterID clusterid.ID
 	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.
 	// Either can then restart. HasPairingState also holds while a pairing begins or ends.
 	IsPaired, HasPairingState bool

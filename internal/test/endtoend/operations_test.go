@@ -37,6 +37,12 @@ func TestOperatorsGuide(t *testing.T) {
 	alder.replaceNode(alder.findLeader())
 	alderLoad.waitForProgress()
 
+	t.Log("recover from one node")
+	alderLoad.stop()
+	alderLoad.checkBlocks(alder.organization)
+	alder.recoverFromOneNode()
+	alderLoad.resume()
+
 	t.Log("restore an organization")
 	lostPayloads := restoreOrganization(birch, birchLoad, alder)
 

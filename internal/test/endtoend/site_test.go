@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -213,13 +214,27 @@ func (s *site) replaceRootKey(governors []*site) {
 	s.submitAmendment()
 }
 
+func (s *site) installReplacements(indexes ...int) {
+	s.killNodes(indexes...)
+	for _, index := range indexes {
+		requireNoError(s.t, os.RemoveAll(s.nodes[index].directory))
+		requireNoError(s.t, os.Mkdir(s.nodes[index].directory, 0o700))
+		s.installNode(index)
+	}
+	s.startNodes(indexes...)
+}
+
 func (s *site) replaceNode(index int) {
-	s.killNodes(index)
-	requireNoError(s.t, os.RemoveAll(s.nodes[index].directory))
-	requireNoError(s.t, os.Mkdir(s.nodes[index].directory, 0o700))
-	s.installNode(index)
-	s.startNodes(index)
+	s.installReplacements(index)
 	s.guide.run("Replace a dead node", 0, s.workstation)
+}
+
+func (s *site) recoverFromOneNode() {
+	s.installReplacements(0, 1)
+	for index := range s.nodes {
+		s.waitForMonitoring(index, "/readyz", http.StatusServiceUnavailable, "lace recover")
+	}
+	s.guide.run("Recover from one node", 0, s.workstation)
 }
 
 func (s *site) restoreBackup() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -23,6 +24,8 @@ type Backup struct {
 	mayDiverge bool
 	// isMarked means that `lace restore` or `lace mark-restored` tells the nodes of the restore.
 	isMarked bool
+	// isSurvivor means that two of the disks are empty, so that `lace recover` tells the nodes.
+	isSurvivor bool
 }
 
 // SnapshotDisks returns a backup made of volume snapshots.
@@ -144,7 +147,7 @@ func (o *Organization) configureUnspreadAdmission(applicant *Organization) {
 func (n *Node) markSnapshot(snapshot *simdisk.Snapshot) *simdisk.Snapshot {
 	disk := simdisk.New(0)
 	disk.Restore(snapshot)
-	n.simulation.check(n, datadir.Marks{FS: disk.FS(), Path: dataDirectory}.MarkRestored())
+	n.simulation.check(n, datadir.Marks{FS: disk.FS(), Path: dataDirectory}.BeginRestore(n.simulation.random.Uint64()))
 	return disk.TakeSnapshot()
 }
 
@@ -170,12 +173,12 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 	for index, node := range o.Nodes {
 		snapshot := backup.Disks[index]
-		if backup.isMarked {
+		if backup.isMarked && !backup.isSurvivor {
 			snapshot = node.markSnapshot(snapshot)
 		}
 		node.RollBack(snapshot)
 	}
-	o.isRestoring = true
+	o.isRestoring, o.hasLostTwoDisks = true, backup.isSurvivor
 	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.findSpreadSequence(), 0
 	o.mayDiverge, o.isRotating = backup.mayDiverge, false
 	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
@@ -187,9 +190,13 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 }
 
-// emptyDiscardedDisks plays the operator, who empties a disk from before a restore if its node asks for that.
+// emptyDiscardedDisks plays the operator, who empties a disk from before a restore if its node asks for that,
+// and destroys what a node has moved aside.
 func (o *Organization) emptyDiscardedDisks() {
 	for _, node := range o.listRunning() {
+		if marks := (datadir.Marks{FS: node.Disk.FS(), Path: dataDirectory}); marks.HasDiscardedData() {
+			_ = marks.FS.RemoveAll(path.Join(dataDirectory, datadir.Discarded)) // The next round repeats it.
+		}
 		waitingFor := node.Core().Sequencer.Status().WaitingFor
 		isAsking := strings.Contains(waitingFor, "empty its data directory") ||
 			strings.Contains(waitingFor, "wipe this node's own chain")
@@ -249,4 +256,42 @@ func (o *Organization) handleDivergence() {
 	}
 	o.RestoreAll(newBackup(simdisk.New(0)))
 	o.Start()
+}
+
+// recordDiscard allows cluster.ErrDiscarded only on a disk that has already lost data or is damaged.
+func (n *Node) recordDiscard() {
+	if !n.hasFaultyDisk() {
+		n.simulation.failf("%v discards an intact disk", n)
+	}
+	n.dataLossCount++
+	n.hasDiscarded = true
+	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
+}
+
+// upgradeForRestore plays the operator, who upgrades all three nodes if a restore asks for that.
+func (o *Organization) upgradeForRestore() {
+	isAsking := func(node *Node) bool {
+		return strings.Contains(node.Core().Sequencer.Status().WaitingFor, "a restore needs this release")
+	}
+	if slices.ContainsFunc(o.listRunning(), isAsking) {
+		for _, node := range o.Nodes {
+			node.SetVersion(protocol.Current)
+		}
+	}
+}
+
+// recoverFromSurvivor plays the operator, who runs `lace recover` if two disks are lost and a node asks for that.
+func (o *Organization) recoverFromSurvivor() {
+	for _, node := range o.listRunning() {
+		if o.hasLostTwoDisks && strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {
+			node.Core().Sequencer.RecoverFromSurvivor(func(sequencer.Survivor, error) {})
+		}
+	}
+}
+
+// snapshotSurvivor returns the disks of an organization that has lost all but that of survivor.
+func (o *Organization) snapshotSurvivor(survivor *Node) Backup {
+	backup := newBackup(simdisk.New(0))
+	backup.Disks[survivor.peer.NodeIndex], backup.mayDiverge, backup.isSurvivor = survivor.Disk.TakeSnapshot(), true, true
+	return backup
 }

@@ -100,6 +100,8 @@ func (s *Simulation) noteRecoveries() {
 	for _, organization := range s.Organizations {
 		organization.handleDivergence()
 		organization.emptyDiscardedDisks()
+		organization.upgradeForRestore()
+		organization.recoverFromSurvivor()
 		organization.excludeDishonestPeers()
 		organization.overrideAbsentPeers()
 		for _, node := range organization.Nodes {

@@ -249,6 +249,11 @@ func (i *injector) restoreOrganization(target *Node) func() {
 	i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond)
 	o.dropFramesToDishonestPeers()
 	backup := selectOne(i.random, i.backups[o]...)
+	// A node of the previous version cannot tell its siblings that it is empty.
+	if !target.hasFaultyDisk() && !i.config.StartsAtPreviousVersion && i.random.IntN(3) == 0 {
+		backup = o.snapshotSurvivor(target)
+		backup.isMarked = true
+	}
 	holders := o.listChainHolders()
 	if len(o.listRunning()) > 0 || len(holders) == 0 {
 		o.Start()
@@ -266,7 +271,9 @@ func (i *injector) restoreOrganization(target *Node) func() {
 		i.discarded = []Backup{newBackup(simdisk.New(0))}
 	}
 	i.backups[o] = []Backup{newBackup(simdisk.New(0))}
-	o.RestoreAll(backup)
+	if o.RestoreAll(backup); backup.isSurvivor {
+		i.counts["loss of two disks"]++
+	}
 	if i.random.IntN(2) == 0 {
 		return o.Start
 	}

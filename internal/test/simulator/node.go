@@ -56,6 +56,8 @@ type Node struct {
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData   bool
 	dataLossCount int
+	// hasDiscarded is set from the first cluster.ErrDiscarded.
+	hasDiscarded bool
 	// outbidLossCount is the organization's sum of dataLossCount at the node's last cluster.ErrOutbid.
 	outbidLossCount int
 	// processCount numbers the node's processes.
@@ -265,6 +267,8 @@ func (n *Node) reopenLater(cause error) {
 	n.simulation.logf("%v has failed: %v", n, cause)
 	if errors.Is(cause, cluster.ErrOutbid) {
 		n.checkOutbid()
+	} else if errors.Is(cause, cluster.ErrDiscarded) {
+		n.recordDiscard()
 	} else if !n.mayFail {
 		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
 	}

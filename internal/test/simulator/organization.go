@@ -42,6 +42,8 @@ type Organization struct {
 	restoredSequence uint64
 	// isRestoring is set from a restore until all three nodes have been ready.
 	isRestoring bool
+	// hasLostTwoDisks lets the operator run `lace recover`.
+	hasLostTwoDisks bool
 	// mayDiverge is that of the restored Backup.
 	mayDiverge bool
 	// restoreCount ends the retries of operations from before a restore.

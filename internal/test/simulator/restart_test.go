@@ -55,7 +55,7 @@ func TestOnlyNodeWithTheLogOfAHistoryStartsOnceItsSiblingsHaveItsTerm(t *testing
 	rolledBack.Start()
 	s.Clock.RunFor(2 * time.Second)
 	for _, node := range o.listRunning() {
-		node.Core().Sequencer.OverrideSiblings() // The empty chain begins another history, on two nodes.
+		node.Core().Sequencer.OverrideSiblings()
 		node.Core().Replica.OverrideRecovery()
 	}
 	o.appendAndWait(1)
@@ -98,6 +98,7 @@ func TestOnlyCompleteLogStartsBesideAPartialCopyAndAnEmptyNode(t *testing.T) {
 	o.PowerOff()
 	s.cluster.SetBandwidth(0)
 	empty.Wipe()
+	o.hasLostTwoDisks = true
 	o.Start()
 	s.WaitUntilReady()
 	s.CheckFinalState()
@@ -113,9 +114,6 @@ func TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory(t *testing.T) {
 	s.Clock.RunFor(30 * time.Millisecond) // All three store the first entry before the leader's next tick.
 	absent := o.FindLeader()
 	rolledBack := absent.listSiblings()[0]
-	if history := absent.Core().Sequencer.Status().History; history != 0 {
-		t.Fatalf("%v has begun history %d, expected none", absent, history)
-	}
 	absent.Kill()
 	snapshot := rolledBack.Disk.TakeSnapshot()
 	for _, node := range o.listRunning() {

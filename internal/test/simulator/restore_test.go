@@ -2,7 +2,7 @@ package simulator
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,6 +156,7 @@ func TestDiscardedBlocksStayWithheldBesideASecondFault(t *testing.T) {
 		switch fault {
 		case "empty sibling":
 			o.Nodes[1].Wipe()
+			o.hasLostTwoDisks = true
 		case "second restore":
 			for index, node := range o.Nodes[1:] {
 				node.RollBack(node.markSnapshot(current.Disks[1+index]))
@@ -414,6 +415,7 @@ func resumeLaggingProcess(t *testing.T, appendCount int) (*Simulation, *Node, []
 	for _, node := range restored {
 		s.cluster.Connect(lagging.peer, node.peer, false)
 	}
+	lagging.hasLostData = true
 	lagging.SetPaused(false)
 	return s, lagging, restored
 }
@@ -431,42 +433,24 @@ func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 			restored[0].Start()
 		}
 		s.Clock.RunFor(20 * time.Second)
-		if links := lagging.Core().Replica.Status().Links; len(links) > 0 || lagging.Core().Sequencer.Status().Alarm == "" {
-			t.Fatalf("%v has the links %v, expected none and an alarm\n%s", lagging, links, s.describeNodes())
+		if !lagging.hasDiscarded {
+			t.Fatalf("%v has not discarded its data\n%s", lagging, s.describeNodes())
 		}
-		lagging.Wipe()
-		lagging.Start()
 		s.WaitForSync()
 	}
 }
 
-func TestAlarmOfAResumedProcessNamesTheRemedy(t *testing.T) {
-	t.Parallel()
-	for _, appendCount := range []int{1, 5} {
-		s, lagging, _ := resumeLaggingProcess(t, appendCount)
-		s.Clock.RunFor(10 * time.Second)
-		if alarm := lagging.Core().Sequencer.Status().Alarm; !strings.Contains(alarm, "empty its data directory") {
-			t.Errorf("the alarm is %q, expected the advice to empty the data directory", alarm)
-		}
-	}
-}
-
-func TestNodeRestartsBesideAResumedProcessThatWithholdsItsGraph(t *testing.T) {
+func TestNodeRestartsBesideAResumedProcessFromBeforeARestore(t *testing.T) {
 	t.Parallel()
 	for variant := range 4 {
 		appendCount, restartCount := []int{1, 5}[variant%2], 1+variant/2
 		s, lagging, restored := resumeLaggingProcess(t, appendCount)
-		s.Clock.RunFor(10 * time.Second)
-		lagging.hasLostData, lagging.isFromBeforeRestore, lagging.organization.keepsDiscardedDisks = true, true, true
 		for _, node := range restored[:restartCount] {
 			node.Kill()
 			node.Start()
 		}
-		s.waitForReads(restored...)
+		s.waitForReads(lagging.organization.Nodes...)
 		lagging.organization.appendAndWait(1)
-		if links := lagging.Core().Replica.Status().Links; len(links) > 0 {
-			t.Fatalf("%v has the links %v, expected none", lagging, links)
-		}
 	}
 }
 
@@ -482,45 +466,48 @@ func (s *Simulation) waitForReads(nodes ...*Node) {
 	})
 }
 
-// wipeBesideOldDisk stops two nodes of a restored organization, and gives one an empty disk and one its earlier disk.
-func wipeBesideOldDisk(t *testing.T, appendCount int) (s *Simulation, stale *Node) {
-	t.Helper()
-	s = startScenario(t, Config{OrganizationCount: 2})
-	o, stale := s.Organizations[0], s.Organizations[0].Nodes[0]
-	snapshot := o.restoreWithoutBlocks(stale, 3)
-	o.appendAndWait(appendCount)
-	s.WaitForSync()
-	stale.RollBack(snapshot)
-	stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
-	o.Nodes[1].Wipe()
-	return s, stale
-}
-
-func TestEmptyNodeRecoversBesideADiskFromBeforeARestore(t *testing.T) {
+// One disk is empty and one is from before a restore, so the third is the only survivor.
+func TestOneCommandRecoversBesideAnEmptyAndAnOldDisk(t *testing.T) {
 	t.Parallel()
-	for _, appendCount := range []int{0, 1, 5} {
-		s, stale := wipeBesideOldDisk(t, appendCount)
-		o := stale.organization
+	for variant := range 6 {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o, stale := s.Organizations[0], s.Organizations[0].Nodes[0]
+		snapshot := o.restoreWithoutBlocks(stale, 3)
+		o.appendAndWait([]int{0, 1, 5}[variant%3])
+		s.WaitForSync()
+		if isJointRestart := variant >= 3; isJointRestart {
+			o.PowerOff()
+		}
+		stale.RollBack(snapshot)
+		stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+		o.Nodes[1].Wipe()
 		o.Start()
-		s.Clock.RunFor(time.Second)
-		s.waitForReads(stale.listSiblings()...)
+		s.Clock.RunFor(20 * time.Second)
+		if slices.ContainsFunc(o.Nodes, (*Node).IsReady) {
+			t.Fatalf("a node is ready before the command\n%s", s.describeNodes())
+		}
+		o.hasLostTwoDisks = true
+		s.waitForReads(o.Nodes...)
 		o.appendAndWait(1)
-		o.keepsDiscardedDisks = false
 		s.CheckFinalState()
 	}
 }
 
-// The node with the current disk sees what the one with the old disk sees, so only the operator can tell them apart.
-func TestJointRestartWithAnEmptyAndAnOldDiskContinuesOnceThatIsEmptied(t *testing.T) {
+func TestTwoDisksFromBeforeARestoreShowNoDiscardedBlock(t *testing.T) {
 	t.Parallel()
-	s, stale := wipeBesideOldDisk(t, 1)
-	o := stale.organization
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	snapshot := o.restoreWithoutBlocks(o.Nodes[0], 3)
+	o.appendAndWait(5)
+	s.WaitForSync()
 	o.PowerOff()
-	o.Start()
-	s.Clock.RunFor(20 * time.Second)
-	if *runsKnownIssues { // It is expected to fail.
-		s.waitForReads(stale.listSiblings()...)
+	for _, stale := range o.Nodes[:2] {
+		stale.RollBack(snapshot)
+		stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
 	}
-	o.keepsDiscardedDisks = false
+	o.Start()
+	s.Clock.RunFor(time.Minute) // The checker fails the run at a proof against the organization.
+	o.keepsDiscardedDisks, o.hasLostTwoDisks = false, true
+	o.appendAndWait(1)
 	s.CheckFinalState()
 }

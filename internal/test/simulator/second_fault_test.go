@@ -66,6 +66,7 @@ func TestRecordSurvivesTheLossOfTwoDisks(t *testing.T) {
 	o.appendAndWait(1)
 	o.Nodes[0].Wipe()
 	o.Nodes[1].Wipe()
+	o.hasLostTwoDisks = true
 	heal()
 	o.Start()
 	s.WaitUntilReady()

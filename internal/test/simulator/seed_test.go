@@ -94,8 +94,5 @@ func TestRecordsSurviveARollbackAfterAnOverrideAtTheFirstStart(t *testing.T) {
 
 // Seed 7101126 restores an organization that has no block, and later returns a disk from before that restore.
 func TestOldDiskWithoutDataStopsNoSiblingAfterARestore(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
 	RunSeed(t, 7101126, getLog())
 }
