@@ -28,7 +28,7 @@ type lookahead struct {
 
 // DeriveNext returns the next entry that is neither applied nor derived, and the head that applying it will give. It
 // changes no state of the chain, so the entry need not be committed. It returns the zero position if there is no such
-// entry, or if the entry holds more than valid records and empty blocks.
+// entry, or if the entry holds a credential, an adopted block or an invalid item.
 func (c *Chain) DeriveNext() (raftlog.Position, block.ID, error) {
 	ahead, lastIndex := &c.lookahead, c.log.Last().Index
 	if ahead.last == c.log.Last() || lastIndex <= c.appliedIndex || c.appliedIndex < ahead.underivableIndex ||
@@ -79,6 +79,9 @@ func (c *Chain) rebaseLookahead() error {
 func (c *Chain) deriveItem(item *storedItem) error {
 	ahead := &c.lookahead
 	if item.Kind == ItemDisclosure {
+		return nil
+	}
+	if item.Kind == ItemDisclosure || item.Kind == ItemErasure {
 		return nil
 	}
 	if !item.Kind.IsNewBlock() || item.Header.Credential != nil {
