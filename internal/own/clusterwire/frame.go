@@ -16,7 +16,7 @@ const (
 )
 
 // MaxBulkBytes limits the data of a message for EncodeBulkFrame.
-const MaxBulkBytes = network.MaxBulkFrameBytes - 64
+const MaxBulkBytes = network.MaxBulkFrameBytes - 4<<10
 
 // EncodeBulkFrame returns a frame with message for the bulk lane of a link of at least protocol.V5.
 func EncodeBulkFrame(message Message) []byte {

@@ -27,6 +27,8 @@ const (
 	MaxDuration = time.Hour
 	// MaxRestartCount limits ConfirmationQuery.Restarts.
 	MaxRestartCount = 3
+	// MaxReferencedCreators limits Proposal.ReferencedCreators.
+	MaxReferencedCreators = 256
 	// maxPointerCount exceeds the references of the largest append.
 	maxPointerCount = 1 << 20
 	// maxErasureCount exceeds the erasures of a page of entries.
@@ -56,6 +58,7 @@ var prototypes = []Message{
 	&Finalization{},
 	&DerivedState{},
 	&StagedContent{}, &StagingReceipt{}, &StagedAppend{},
+	&ProposalRefusal{},
 }
 
 const version4TypeCount = 32
@@ -213,6 +216,14 @@ func (m *StagedAppend) code(c *binenc.Codec) {
 func (m *Proposal) code(c *binenc.Codec) {
 	codeCounters(c, &m.Term)
 	c.CodePrefixed(&m.Data, raftlog.MaxDataBytes, "proposal length")
+	if c.Version >= protocol.V5 {
+		binenc.CodeList(c, &m.ReferencedCreators, MaxReferencedCreators, func(id *block.MemberID) { c.CodeArray(id[:]) })
+	}
+}
+
+func (m *ProposalRefusal) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Origin)
+	c.CodeInteger(&m.Serial)
 }
 
 func (m *Progress) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.DurableIndex, &m.CommitIndex) }

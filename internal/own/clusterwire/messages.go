@@ -152,7 +152,12 @@ type Proposal struct {
 	Term uint64
 	// Data is the data of an entry with one proposal.
 	Data []byte
+	// ReferencedCreators exist from protocol.V5. A leader that has barred one of them answers with a ProposalRefusal.
+	ReferencedCreators []block.MemberID
 }
+
+// ProposalRefusal states that the leader will not append the proposal with Origin and Serial.
+type ProposalRefusal struct{ Origin, Serial uint64 }
 
 // Progress tells a follower how far the log is durable and committed at the leader of Term.
 type Progress struct{ Term, DurableIndex, CommitIndex uint64 }

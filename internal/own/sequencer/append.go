@@ -245,10 +245,21 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	if !a.reservations.reserve(batch.operation, costBytes, roomBytes) {
 		return nil
 	}
-	return a.checkReferences(batch.operation, references, func(errs map[block.ID]error) error {
-		a.proposeRecords(batch, errs)
-		return nil
-	})
+	askSiblings := func() error {
+		return a.checkReferences(batch.operation, references, func(errs map[block.ID]error) error {
+			a.proposeRecords(batch, errs, nil)
+			return nil
+		})
+	}
+	creators, err := a.listCreatorsForLeader(references)
+	if err != nil {
+		return err
+	}
+	if len(creators) == 0 {
+		return askSiblings()
+	}
+	a.proposeRecords(batch, nil, &standingCheck{creators: creators, onRefused: askSiblings})
+	return nil
 }
 
 // checkReferences calls done with the error of each ID that no block may point to.
@@ -284,7 +295,7 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 	})
 }
 
-func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error) {
+func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error, standing *standingCheck) {
 	var proposal ownchain.Proposal
 	var proposed []int
 	var retryableErr error
@@ -325,7 +336,7 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 		}
 		return a.resolveDuplicates(batch)
 	})
-	pending.order = batch.order
+	pending.order, pending.standing = batch.order, standing
 }
 
 // resolveDuplicates compares each retry with the original.

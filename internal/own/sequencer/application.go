@@ -117,6 +117,8 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	switch message := message.(type) {
 	case *clusterwire.Proposal:
 		return a.proposer.handleProposal(nodeIndex, message)
+	case *clusterwire.ProposalRefusal:
+		return a.proposer.handleRefusal(message)
 	case *clusterwire.AppliedState:
 		a.agreement.handleState(nodeIndex, *message)
 	case *clusterwire.DerivedState:

@@ -61,6 +61,7 @@ type cluster struct {
 	acknowledged map[block.ID][]byte
 	frameCount   int
 	onFrame      func(frame []byte)
+	pushedIDs    []block.ID
 	// siblingDelay is the one-way delay of a link.
 	siblingDelay time.Duration
 	// releasedNode, unless it is nil, has only the protocol of the previous release.
@@ -317,8 +318,10 @@ func (n *node) SelectTips(limit int, _ bool) []block.ID {
 	return tips
 }
 
-// SelectWithoutSecondHolder knows of no push, so only the sequencers' questions find a second holder.
-func (n *node) SelectWithoutSecondHolder(ids []block.ID) []block.ID { return ids }
+// SelectWithoutSecondHolder knows only of pushedIDs, so the sequencers' questions find the other second holders.
+func (n *node) SelectWithoutSecondHolder(ids []block.ID) []block.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return slices.Contains(n.cluster.pushedIDs, id) })
+}
 
 func (n *node) Publish(signed block.Range) {
 	c := n.cluster

@@ -124,6 +124,7 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 		node:        node,
 		chain:       s.chain,
 		processID:   processID,
+		isBarred:    s.graph.IsBarred,
 		stagedBytes: cmp.Or(options.StagedBytes, defaultStagedBytes),
 	}
 	reservations := &quotaReservations{

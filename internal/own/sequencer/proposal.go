@@ -24,6 +24,7 @@ type proposer struct {
 	// stagedBytes is Options.StagedBytes.
 	stagedBytes int
 	maySign     func() bool
+	isBarred    func(block.MemberID) bool
 	// hasSigningKey reports whether this node can use the key of the next block.
 	hasSigningKey func() bool
 	// admitProposal reports whether the disks have space for a proposal behind queuedBytes of others.
@@ -54,6 +55,8 @@ type pendingProposal struct {
 	term      uint64
 	// isAdoption lets a leader commit its own proposal while it is unconfirmed.
 	isAdoption bool
+	// standing, unless it is nil, must pass at the leader.
+	standing *standingCheck
 	// order is Batch.Order.
 	order    uint64
 	outcomes []ownchain.Outcome
@@ -119,6 +122,7 @@ func (p *proposer) submit() {
 	if p.node.LeaderIndex() == cluster.NoNode || len(p.sent) > 0 && p.sent[0].term < p.node.Term() {
 		return
 	}
+	p.withdrawUncheckable()
 	for _, pending := range p.unsent {
 		p.lastSerial++
 		pending.Origin, pending.Serial = p.processID, p.lastSerial
@@ -141,6 +145,12 @@ func (p *proposer) submit() {
 
 func (p *proposer) forward(pending *pendingProposal) {
 	message := &clusterwire.Proposal{Term: pending.term, Data: ownchain.EncodeEntry(&pending.Proposal)}
+	if pending.standing != nil {
+		if !p.canLeaderCheckStanding() {
+			return // The link is down, or the leader has restarted and so lost its term.
+		}
+		message.ReferencedCreators = pending.standing.creators
+	}
 	leaderIndex := p.node.LeaderIndex()
 	if pending.Origin != p.processID && p.node.MaySendBulk(leaderIndex, len(message.Data)) {
 		p.node.SendBulk(leaderIndex, message)
@@ -209,6 +219,10 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 		p.lastSerials = map[uint64]uint64{}
 	}
 	p.lastSerials[proposal.Origin] = proposal.Serial
+	if slices.ContainsFunc(message.ReferencedCreators, p.isBarred) {
+		p.node.Send(nodeIndex, &clusterwire.ProposalRefusal{Origin: proposal.Origin, Serial: proposal.Serial})
+		return nil
+	}
 	p.enqueue(queuedProposal{Proposal: proposal, originIndex: nodeIndex, order: proposal.Origin})
 	return nil
 }
