@@ -1,0 +1,51 @@
+package ownchain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// BenchmarkNewKey reports what an unused idempotency key costs beside storedCount others: its lookup, and its share of
+// a checkpoint.
+func BenchmarkNewKey(b *testing.B) {
+	const keysPerCheckpoint = 60_000
+	options := getOptions(vfs.Default)
+	options.Directory = b.TempDir()
+	chain := testnetwork.Must(Open(options))
+	defer chain.Close()
+	keys, random := &chain.keys, rand.NewChaCha8([32]byte{})
+	var sequence uint64
+	addKeys := func(count uint64, isLookedUp bool) (flushTime time.Duration) {
+		for range count {
+			var digest KeyDigest
+			_, _ = random.Read(digest[:])
+			if sequence++; isLookedUp && testnetwork.Must(keys.find(digest, 0, sequence)) != 0 {
+				b.Fatal("a random key is used")
+			}
+			keys.add(digest, sequence)
+		}
+		start, flush := time.Now(), keys.beginFlush(sequence, sequence)
+		requireNoError(b, flush.run())
+		keys.endFlush(flush.census)
+		return time.Since(start)
+	}
+	for _, storedCount := range []uint64{1e6, 4e6, 16e6} {
+		for sequence < storedCount {
+			addKeys(min(storedCount-sequence, 2e6), false)
+		}
+		b.Run(fmt.Sprint(storedCount), func(b *testing.B) {
+			var flushTime time.Duration
+			for b.Loop() {
+				flushTime += addKeys(keysPerCheckpoint, true)
+			}
+			keyCount := float64(b.N * keysPerCheckpoint)
+			b.ReportMetric(float64(b.Elapsed()-flushTime)/keyCount, "lookup-ns/key")
+			b.ReportMetric(float64(flushTime)/keyCount, "flush-ns/key")
+		})
+	}
+}
