@@ -195,6 +195,7 @@ func (c *Client) withIdempotencyKey(request *lacev1.AppendRequest) *lacev1.Appen
 		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keyCount.Add(1), 36),
 		KeyOwner:       request.GetKeyOwner(),
 		KeepsOrder:     request.GetKeepsOrder(),
+		OmitSignature:  request.GetOmitSignature(),
 	}
 }
 

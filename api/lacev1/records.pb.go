@@ -103,7 +103,10 @@ type AppendRequest struct {
 	// "already_exists" unless the key is unused, or was first used with the same value. Private.
 	KeyOwner []byte `protobuf:"bytes,7,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
 	// If an earlier record of the batch is "unavailable", so is this one, and a retry of the batch keeps their order.
-	KeepsOrder    bool `protobuf:"varint,8,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	KeepsOrder bool `protobuf:"varint,8,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	// The receipt may have no signature, which saves a third of the record's cost, or the use of a token. A block's
+	// signature also covers all earlier blocks of the chain, so a batch can ask for the last one only.
+	OmitSignature bool `protobuf:"varint,9,opt,name=omit_signature,json=omitSignature,proto3" json:"omit_signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +193,13 @@ func (x *AppendRequest) GetKeyOwner() []byte {
 func (x *AppendRequest) GetKeepsOrder() bool {
 	if x != nil {
 		return x.KeepsOrder
+	}
+	return false
+}
+
+func (x *AppendRequest) GetOmitSignature() bool {
+	if x != nil {
+		return x.OmitSignature
 	}
 	return false
 }
@@ -985,7 +995,7 @@ var File_lacev1_records_proto protoreflect.FileDescriptor
 
 const file_lacev1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x02\n" +
+	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x02\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12=\n" +
 	"\feffective_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\veffectiveAt\x12\x14\n" +
@@ -997,7 +1007,8 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\tkey_owner\x18\a \x01(\fR\bkeyOwner\x12\x1f\n" +
 	"\vkeeps_order\x18\b \x01(\bR\n" +
-	"keepsOrder\"\\\n" +
+	"keepsOrder\x12%\n" +
+	"\x0eomit_signature\x18\t \x01(\bR\romitSignature\"\\\n" +
 	"\x0eAppendResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1c\n" +

@@ -333,7 +333,7 @@ func parseRecord(
 	if key := request.GetIdempotencyKey(); key != "" {
 		record.IdempotencyKey, record.KeyOwner = keyPrefix+key, string(request.GetKeyOwner())
 	}
-	record.KeepsOrder = request.GetKeepsOrder()
+	record.KeepsOrder, record.OmitsSignature = request.GetKeepsOrder(), request.GetOmitSignature()
 	record.References, err = parseIDs("references", request.GetReferences())
 	return record, err
 }

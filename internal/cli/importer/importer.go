@@ -182,6 +182,7 @@ func (p *pipeline) appendBatch(
 	for i, record := range records {
 		// Only a record with references can be unavailable by itself.
 		record.KeepsOrder, isAfterReference = isAfterReference, isAfterReference || len(record.GetReferences()) > 0
+		record.OmitSignature = i < len(records)-1 // The last one keeps the import at the pace of the signing key.
 		p.recordCount++
 		if hasDefaultKey[i] = lacksKey(record); hasDefaultKey[i] {
 			record.IdempotencyKey = formatDefaultKey(p.Name, p.recordCount)

@@ -29,6 +29,7 @@ type fakeChain struct {
 	records                []*lacev1.AppendRequest
 	indexes                map[string]int
 	callCount, failingCall int
+	signatureCount         int
 	// isErased, unless it is nil, selects the records that are erased.
 	isErased func(index int) bool
 }
@@ -41,13 +42,17 @@ func (c *fakeChain) StartBatchAppend(
 	}
 	response := &lacev1.BatchAppendResponse{}
 	for _, record := range request.GetRecords() {
+		record := proto.CloneOf(record)
+		if !record.GetOmitSignature() {
+			c.signatureCount++
+		}
+		record.OmitSignature = false
 		index, isDuplicate := c.indexes[record.GetIdempotencyKey()]
 		if !isDuplicate {
 			index = len(c.records)
 			c.indexes[record.GetIdempotencyKey()], c.records = index, append(c.records, record)
 		}
 		result := &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: fmt.Sprint(index), Duplicate: isDuplicate}}
-		result.Receipt.Signature = []byte("signature")
 		var erasedID string
 		if c.isErased != nil && c.isErased(index) {
 			erasedID = fmt.Sprint(index)
@@ -143,7 +148,20 @@ func TestRecordsAfterAReferenceKeepOrder(t *testing.T) {
 	}
 }
 
-// slowChain signs one receipt at a time, and fails a batch that takes over 5 s, as a node does.
+func TestImportAsksForOneSignaturePerBatch(t *testing.T) {
+	chain := &fakeChain{}
+	_, err := Import(
+		t.Context(),
+		chain,
+		strings.NewReader(strings.Repeat(`{"payload":1}`+"\n", 1000)),
+		Options{Name: "name"},
+	)
+	if err != nil || chain.signatureCount != chain.callCount {
+		t.Errorf("%d batches ask for %d signatures, with error %v", chain.callCount, chain.signatureCount, err)
+	}
+}
+
+// slowChain signs every receipt in turn, and fails a batch that takes over 5 s, as a node of the previous release does.
 type slowChain struct {
 	fakeChain
 	signatureTime time.Duration

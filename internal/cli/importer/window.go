@@ -16,23 +16,24 @@ const (
 	targetLatency = time.Second
 )
 
-// window limits the records in progress to those that the nodes answer in about targetLatency. With a slow signing
-// token a larger number would time out, at every attempt. The zero value is the smallest window.
+// window limits the records in progress to those that the nodes answer in about targetLatency. A node of the
+// previous release signs every receipt, so with a slow token a larger number would time out, at every attempt. The zero
+// value is the smallest window.
 type window struct{ extraRecords int }
 
 func (w *window) getSize() int { return minWindowRecords + w.extraRecords }
 
-// recordBatch doubles or halves the size in the course of one window of batches. A result without a signature, such as
-// that of an erased line, says nothing about the token, so growth depends on the latency of a fully signed batch.
+// recordBatch doubles or halves the size in the course of one window of batches. A result without a receipt, such as
+// that of an erased line, says nothing about the token, so growth depends on the latency of a batch of receipts.
 func (w *window) recordBatch(results []*lacev1.AppendResult, latency time.Duration) {
-	recordCount, signedCount := len(results), 0
+	recordCount, receiptCount := len(results), 0
 	for _, result := range results {
-		if len(result.GetReceipt().GetSignature()) > 0 {
-			signedCount++
+		if result.GetReceipt() != nil {
+			receiptCount++
 		}
 	}
-	if latency*time.Duration(recordCount) < targetLatency*time.Duration(signedCount) {
-		w.extraRecords = min(w.extraRecords+signedCount, maxWindowRecords-minWindowRecords)
+	if latency*time.Duration(recordCount) < targetLatency*time.Duration(receiptCount) {
+		w.extraRecords = min(w.extraRecords+receiptCount, maxWindowRecords-minWindowRecords)
 	} else if latency > 2*targetLatency {
 		w.extraRecords = max(w.extraRecords-(recordCount+1)/2, 0)
 	}

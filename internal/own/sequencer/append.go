@@ -24,9 +24,10 @@ type appendBatch struct {
 	records   []appendRecord
 	results   []AppendResult
 	// signers has the signer of each result that gets a receipt.
-	signers []crypto.Signer
-	done    func([]AppendResult)
-	order   uint64
+	signers        []crypto.Signer
+	signatureCount int
+	done           func([]AppendResult)
+	order          uint64
 }
 
 type appendRecord struct {
@@ -35,8 +36,8 @@ type appendRecord struct {
 	content  []byte
 	keyOwner string
 	// duplicateOf is the block that has used the idempotency key.
-	duplicateOf uint64
-	keepsOrder  bool
+	duplicateOf                uint64
+	keepsOrder, omitsSignature bool
 }
 
 func (b *appendBatch) isUndecided(i int) bool {
@@ -172,6 +173,7 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time, history 
 	}
 	return appendRecord{
 		item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner, keepsOrder: request.KeepsOrder,
+		omitsSignature: request.OmitsSignature,
 	}, nil
 }
 

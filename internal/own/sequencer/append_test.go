@@ -48,6 +48,21 @@ func TestEveryNodeAppendsWithReceiptAndCommitment(t *testing.T) {
 	c.checkAcknowledged()
 }
 
+func TestOnlyTheReceiptsThatAskForOneHaveASignature(t *testing.T) {
+	c := startCluster(t, 1)
+	requests := []sequencer.AppendRequest{c.newRequest(), c.newRequest(), c.newRequest()}
+	requests[0].OmitsSignature, requests[1].OmitsSignature = true, true
+	results := c.waitForResults(c.nodes[0].startAppend(requests...))
+	for index, result := range results[:2] {
+		if result.Err != nil || result.ID.Sequence != uint64(index+1) || result.Signature != (block.Signature{}) {
+			t.Errorf("result %d is %+v, expected a block without a signature", index, result)
+		}
+	}
+	c.checkSignature(c.member.Credential.Key, results[2].ID, results[2].Signature)
+	requests[0].OmitsSignature = false
+	c.checkSignature(c.member.Credential.Key, results[0].ID, c.nodes[1].tryAppend(requests[0]).Signature)
+}
+
 func TestLargestRecordIsReplicated(t *testing.T) {
 	c := startCluster(t, 1)
 	_, follower, _ := c.getRoles()

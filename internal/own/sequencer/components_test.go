@@ -321,6 +321,7 @@ func TestReceiptSignerCompletesEachBatchOnceWithValidSignatures(t *testing.T) {
 				batch.results = append(batch.results, AppendResult{ID: id})
 			}
 		}
+		batch.records = make([]appendRecord, len(batch.results))
 		r.enqueue(batch)
 	}
 	r.startJobs()

@@ -72,7 +72,6 @@ type receiptSigner struct {
 
 // enqueue chooses the key of each receipt of a batch, for startJobs.
 func (r *receiptSigner) enqueue(batch *appendBatch) {
-	batch.records = nil
 	batch.signers = make([]crypto.Signer, len(batch.results))
 	currentKey := r.chain.GetSigningKey(r.chain.Head().Sequence)
 	for i := range batch.results {
@@ -85,8 +84,12 @@ func (r *receiptSigner) enqueue(batch *appendBatch) {
 		if err != nil && !isSignatureOptional {
 			*result = AppendResult{Err: err}
 		}
-		batch.signers[i] = key
+		if key != nil && !batch.records[i].omitsSignature {
+			batch.signers[i] = key
+			batch.signatureCount++
+		}
 	}
+	batch.records = nil
 	r.queue = append(r.queue, batch)
 }
 
@@ -100,9 +103,9 @@ func (r *receiptSigner) startJobs() {
 		return
 	}
 	for len(batches) > 0 {
-		count, receiptCount := 1, len(batches[0].results)
-		for ; count < len(batches) && receiptCount+len(batches[count].results) <= receiptsPerJob; count++ {
-			receiptCount += len(batches[count].results)
+		count, receiptCount := 1, batches[0].signatureCount
+		for ; count < len(batches) && receiptCount+batches[count].signatureCount <= receiptsPerJob; count++ {
+			receiptCount += batches[count].signatureCount
 		}
 		r.offloadBatches(batches[:count], receiptCount)
 		batches = batches[count:]
@@ -113,7 +116,7 @@ func (r *receiptSigner) startJobs() {
 func isCheap(batches []*appendBatch) bool {
 	receiptCount := 0
 	for _, batch := range batches {
-		receiptCount += len(batch.results)
+		receiptCount += batch.signatureCount
 		if receiptCount > receiptsPerJob || batch.mayBlock() {
 			return false
 		}

@@ -72,6 +72,8 @@ type AppendRequest struct {
 	KeyOwner string
 	// KeepsOrder passes the ErrUnavailable of an earlier request of the batch on to this one.
 	KeepsOrder bool
+	// OmitsSignature leaves the result without a signature. The publication signs the block as always.
+	OmitsSignature bool
 }
 
 // Batch is the arguments of one Append.
