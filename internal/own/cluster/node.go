@@ -321,42 +321,9 @@ func (n *Node) Counters() Counters {
 	return Counters{n.leaderChangeCount, n.consensus.syncCount}
 }
 
-// DescribeWait says why the node cannot serve requests, or returns "".
-func (n *Node) DescribeWait() string {
-	if wait := n.membership.describeWait(n.consensus.isStarted()); wait != "" {
-		return wait
-	}
-	hasLeader := n.consensus.leader != raft.None
-	switch {
-	case !n.recovery.isComplete:
-		return n.recovery.describeWait()
-	case n.consensus.isDiskHanging():
-		return "an fsync of the own chain's log that has not returned"
-	case n.pairing.isBlocked():
-		return n.pairing.describeWait()
-	case !hasLeader && n.election.needsBootstrap():
-		return bootstrapWait
-	case !hasLeader && !n.consensus.isCaughtUp || n.election.silentTicks >= maxSilentTicks:
-		return "a leader with a quorum, which needs a link to one sibling"
-	case n.election.unheardTicks > 0:
-		return "a link on which the leader receives its messages"
-	case n.lag.isLagging && n.consensus.isLeader() && n.consensus.commit < n.options.Log.Durable().Index:
-		return copyWait
-	case !n.consensus.isCaughtUp || n.lag.isLagging:
-		return "the application of the committed log"
-	default:
-		return ""
-	}
-}
-
 // AwaitBarrier calls run once this node has applied every write that was
 // acknowledged before the call, unless request finishes first.
 func (n *Node) AwaitBarrier(request Request, run func() error) { n.barriers.await(request, run) }
-
-const copyWait = "a sibling to store the leader's entries"
-
-// IsWaitingForCopy reports that this node leads, and that only its uncommitted entries keep it from being ready.
-func (n *Node) IsWaitingForCopy() bool { return n.DescribeWait() == copyWait }
 
 // AwaitLeadership calls run once it is known that no leader after the current one existed at the call. That leader's
 // log then holds every write that was acknowledged before, but need not have applied it.

@@ -122,7 +122,7 @@ func (s *Sequencer) startBatches(batches []*appendBatch) error {
 
 // signReceipts completes a batch whose results are decided.
 func (s *Sequencer) signReceipts(batch *appendBatch) {
-	if s.confirmer.maySign() {
+	if s.confirmer.MaySign() {
 		s.receipts.enqueue(batch)
 	} else {
 		batch.operation.fail(s.checkReady())

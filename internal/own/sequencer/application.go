@@ -55,10 +55,10 @@ func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit 
 	return a.space.admitEntry(entry, leaderTerm, leaderCommit)
 }
 
-func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
+func (a application) MayLead() bool { return !a.confirmer.IsAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	if a.confirmer.isBarred() { // Its leader only orders erasures, and publishes nothing.
+	if a.confirmer.IsBarred() { // Its leader only orders erasures, and publishes nothing.
 		return a.graph.GetProcessingDelay(), a.checkReadable() == nil && a.HasKeyAndSpace()
 	}
 	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.HasKeyAndSpace() && a.isGraphAdvancing()
@@ -69,10 +69,10 @@ func (a application) isGraphAdvancing() bool {
 }
 
 func (a application) HasKeyAndSpace() bool {
-	return (a.receipts.keys.hasNextSigner() || a.confirmer.isBarred()) && !a.space.isLow[a.space.selfIndex]
+	return (a.receipts.keys.hasNextSigner() || a.confirmer.IsBarred()) && !a.space.isLow[a.space.selfIndex]
 }
 
-func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }
+func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.GetChainState() }
 
 func (a application) CompareBlock(id block.ID) (isHeld, isContradicted bool, _ error) {
 	isHeld, err := a.chain.Contains(id)
@@ -82,24 +82,23 @@ func (a application) CompareBlock(id block.ID) (isHeld, isContradicted bool, _ e
 func (a application) GetHead() block.ID { return a.chain.Head() }
 
 func (a application) MayGraphContinue(head block.ID) bool {
-	isHeld, _ := a.confirmer.store.Committed().WithArchiveBudget().Contains(head)
-	return a.confirmer.alarm == "" && (isHeld || head.Sequence == 0)
+	return a.confirmer.MayGraphContinue(head)
 }
 
 func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
-	return a.confirmer.recordSiblingState(state)
+	return a.confirmer.HandleSiblingState(state)
 }
 
 func (a application) HandleStart(areSiblingsConfirmed bool) {
 	a.Sequencer.isStarted = true
 	a.space.sendReports()
-	a.confirmer.start(areSiblingsConfirmed)
+	a.confirmer.Start(areSiblingsConfirmed)
 }
 
 func (a application) HandleLinkOpen(nodeIndex int) {
 	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
-	a.confirmer.query(nodeIndex)
+	a.confirmer.HandleLinkOpen(nodeIndex)
 	a.proposer.resend(nodeIndex)
 	a.space.sendReports()
 }
@@ -108,7 +107,7 @@ func (a application) HandleLinkClose(nodeIndex int) {
 	if a.Sequencer.isStarted {
 		a.space.sendReports()
 	}
-	a.confirmer.resetSibling(nodeIndex)
+	a.confirmer.HandleLinkClose(nodeIndex)
 	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
 }
@@ -124,9 +123,9 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	case *clusterwire.DerivedState:
 		a.agreement.handleDerivedState(nodeIndex, *message)
 	case *clusterwire.ConfirmationQuery:
-		return a.confirmer.handleQuery(nodeIndex, message)
+		return a.confirmer.HandleQuery(nodeIndex, message)
 	case *clusterwire.ConfirmationAnswer:
-		a.confirmer.handleAnswer(message)
+		a.confirmer.HandleAnswer(message)
 	case *clusterwire.PointerQuery:
 		return a.pointers.handleQuery(nodeIndex, message)
 	case *clusterwire.PointerAnswer:
@@ -150,7 +149,7 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 }
 
 func (a application) HandleLeaderChange() {
-	a.confirmer.adopter.abandon()
+	a.confirmer.HandleLeaderChange()
 	a.publisher.reset()
 	a.tips.reset()
 	a.space.refusedIndex = 0
@@ -159,7 +158,7 @@ func (a application) HandleLeaderChange() {
 
 func (a application) HandleUnavailable() { a.failOperations() }
 
-func (a application) HandleExclusion(reason string) { a.confirmer.exclude(reason) }
+func (a application) HandleExclusion(reason string) { a.confirmer.Exclude(reason) }
 
 func (a application) HandleDamage(extent raftlog.Extent) error {
 	return a.repairer.repairAll([]ownchain.Damage{{Extent: extent}})

@@ -6,28 +6,16 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
-	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
 // clusterNode is the part of cluster.Node that the components use.
 type clusterNode interface {
-	IsLeader() bool
+	recovery.Node
 	LeaderIndex() int
-	Term() uint64
-	AppliedTerm() uint64
-	DescribeFoundingWait() string
-	RequestNewCluster() error
-	IsGraphHeld() bool
-	IsGraphVerified() bool
-	ReleaseGraph()
-	DiscardGraph()
-	IsRecovered() bool
-	IsCaughtUp() bool
-	YieldLeadership(reason string)
-	YieldLeadershipTo(nodeIndex int, reason string)
 	AwaitBarrier(request cluster.Request, run func() error)
 	IsWaitingForCopy() bool
 	AwaitLeadership(request cluster.Request, run func() error)
@@ -40,11 +28,8 @@ type clusterNode interface {
 	AnnounceEntry(nodeIndex int, index uint64)
 	GetAwaitedIndex(nodeIndex int) uint64
 
-	SiblingIndexes() [network.NodeCount - 1]int
-	IsLinked(nodeIndex int) bool
 	GetLinkVersion(nodeIndex int) protocol.Version
 	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
-	Send(nodeIndex int, message clusterwire.Message)
 	SendDeferred(nodeIndex int, message clusterwire.Message)
 	MaySendBulk(nodeIndex, byteCount int) bool
 	SendBulk(nodeIndex int, message clusterwire.Message)
@@ -64,13 +49,12 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 
 	s.appender.onResolved = s.agreement.awaitBatch
 	s.proposer.admitProposal = s.space.admitProposal
-	s.proposer.maySign = s.confirmer.mayExtendChain
+	s.proposer.maySign = s.confirmer.MayExtendChain
 	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
 	s.proposer.hasSigningKey = keys.hasNextSigner
 	s.rotator.checkUnsignedBlocks = s.publisher.checkUnsignedBlocks
 	s.proposer.completeProposal = s.tips.completeFirstBlock
 	s.publisher.onPublished = s.tips.markDue
-	s.confirmer.onConfirmed = s.publisher.schedule
 }
 
 func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, processID uint64) {
@@ -158,38 +142,22 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 }
 
 func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processID uint64) {
-	s.confirmer = &confirmer{
-		member:          options.Self.Member,
-		executor:        s.executor,
-		node:            node,
-		chain:           s.chain,
-		graph:           s.graph,
-		operations:      s.operations,
-		logger:          options.Logger,
-		store:           options.Store,
-		getStoreHead:    s.getStoreHead,
-		processID:       processID,
-		reports:         newPeerReports(s.executor, s.graph),
-		onAlarm:         s.failOperations,
-		marks:           options.Marks,
-		isRestored:      options.IsRestored,
-		unknownPeerWait: options.UnknownPeerWait,
-		isBootstrap:     options.Bootstrap,
-	}
-	s.confirmer.isRestoreSuspended = options.Marks.IsRestoreSuspended()
-	s.confirmer.adopter = &adopter{
-		member:     options.Self.Member,
-		executor:   s.executor,
-		chain:      s.chain,
-		store:      options.Store,
-		keyring:    options.Keyring,
-		operations: s.operations,
-		logger:     options.Logger,
-		proposer:   s.proposer,
-		repairer:   s.repairer,
-		onDone:     s.confirmer.confirmChain,
-		onConflict: s.confirmer.raiseAlarm,
-	}
+	s.confirmer = recovery.New(recovery.Options{
+		Self:            options.Self,
+		Executor:        s.executor,
+		Node:            node,
+		Host:            recoveryHost{s, node},
+		Chain:           s.chain,
+		Store:           options.Store,
+		Graph:           s.graph,
+		Keyring:         options.Keyring,
+		Logger:          options.Logger,
+		Marks:           options.Marks,
+		ProcessID:       processID,
+		IsRestored:      options.IsRestored,
+		IsBootstrap:     options.Bootstrap,
+		UnknownPeerWait: options.UnknownPeerWait,
+	})
 }
 
 func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, keys *keySelector) {

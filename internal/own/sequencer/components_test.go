@@ -110,8 +110,8 @@ func (f *fixture) GetPublishInterval() time.Duration                     { retur
 func (f *fixture) Publish(signed block.Range)                            { f.published = append(f.published, signed) }
 func (f *fixture) SetRecoveredOwnSequence(uint64)                        {}
 func (f *fixture) FetchTargets([]block.Range)                            {}
-func (f *fixture) maySign() bool                                         { return f.isSigningAllowed }
-func (f *fixture) checkOwnBlocks() (block.ID, error) {
+func (f *fixture) MaySign() bool                                         { return f.isSigningAllowed }
+func (f *fixture) CheckOwnBlocks() (block.ID, error) {
 	return f.options.Store.Committed().Head(f.options.Self.Member), nil
 }
 
@@ -195,7 +195,7 @@ func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) 
 func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
 	f := newFixture(t)
 	c := f.createComponents().confirmer
-	c.start(true)
+	c.Start(true)
 	restart := &clusterwire.ConfirmationQuery{Restarts: []uint64{7}}
 	for _, step := range []struct {
 		description string
@@ -203,14 +203,14 @@ func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
 		maySign     bool
 	}{
 		{"the start beside confirmed siblings", func() {}, true},
-		{"a sibling's restart", func() { f.requireNoError(c.handleQuery(1, restart)) }, false},
-		{"an earlier answer", func() { c.handleAnswer(&clusterwire.ConfirmationAnswer{Round: 0}) }, false},
-		{"the current answer", func() { c.handleAnswer(&clusterwire.ConfirmationAnswer{Round: 1}) }, true},
-		{"a repetition of the restart", func() { f.requireNoError(c.handleQuery(2, restart)) }, true},
+		{"a sibling's restart", func() { f.requireNoError(c.HandleQuery(1, restart)) }, false},
+		{"an earlier answer", func() { c.HandleAnswer(&clusterwire.ConfirmationAnswer{Round: 0}) }, false},
+		{"the current answer", func() { c.HandleAnswer(&clusterwire.ConfirmationAnswer{Round: 1}) }, true},
+		{"a repetition of the restart", func() { f.requireNoError(c.HandleQuery(2, restart)) }, true},
 	} {
 		step.run()
-		if c.maySign() != step.maySign {
-			t.Fatalf("maySign is %t after %s", c.maySign(), step.description)
+		if c.MaySign() != step.maySign {
+			t.Fatalf("maySign is %t after %s", c.MaySign(), step.description)
 		}
 	}
 }
@@ -218,14 +218,12 @@ func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
 func TestConfirmerRaisesTheAlarmForAnotherBlockAtACommittedSequence(t *testing.T) {
 	f := newFixture(t)
 	c := f.createComponents().confirmer
-	alarmCount := 0
-	c.onAlarm = func() { alarmCount++ }
-	c.start(true)
+	c.Start(true)
 	f.commitRecords(2)
 	f.storeRange(f.consortium.Members[0].NewChain().Extend(1))
-	_, err := c.checkOwnBlocks()
-	if err != nil || c.maySign() || alarmCount != 1 {
-		t.Errorf("error is %v and maySign %t after %d alarms, expected one alarm", err, c.maySign(), alarmCount)
+	_, err := c.CheckOwnBlocks()
+	if err != nil || c.MaySign() || c.DescribeAlarm() == "" {
+		t.Errorf("error is %v, MaySign %t and the alarm %q, expected an alarm", err, c.MaySign(), c.DescribeAlarm())
 	}
 }
 
@@ -377,8 +375,11 @@ func TestConfirmerReportsOnlyAStoreOfTheCurrentChain(t *testing.T) {
 		alarm             string
 		expected          uint64
 	}{{false, "", 2}, {true, "", 0}, {false, "a conflict", 0}} {
-		f.isGraphUnverified, c.alarm, f.sent = step.isGraphUnverified, step.alarm, nil
-		c.query(1)
+		f.isGraphUnverified, f.sent = step.isGraphUnverified, nil
+		if step.alarm != "" {
+			c.RaiseAlarm(step.alarm)
+		}
+		c.HandleLinkOpen(1)
 		if sequence := f.sent[0].(*clusterwire.ConfirmationQuery).StoreSequence; sequence != step.expected {
 			t.Errorf("StoreSequence is %d in step %+v", sequence, step)
 		}
@@ -389,14 +390,16 @@ func TestLeaderAssumesARestoreOnlyAfterABarrier(t *testing.T) {
 	f := newFixture(t)
 	published := f.consortium.Members[0].NewChain().Extend(2)
 	f.requireNoError(f.options.Store.Append([]*block.HashedRange{published}, f.clock.Now()))
-	leader, confirmer := &deposedLeader{fixture: f}, f.createComponents().confirmer
-	confirmer.node = leader
-	f.requireNoError(confirmer.confirmChain())
-	if confirmer.isRestored {
+	f.isLeader = true
+	s, leader := &Sequencer{executor: f.executor, chain: f.chain, graph: f}, &deposedLeader{fixture: f}
+	s.createComponents(&f.options, leader, 1)
+	confirmer := s.confirmer
+	f.requireNoError(confirmer.HandleQuery(1, &clusterwire.ConfirmationQuery{}))
+	if confirmer.IsRestored() {
 		t.Fatal("isRestored is set before the barrier")
 	}
 	f.requireNoError(leader.passBarrier())
-	if !confirmer.isRestored || len(f.sent) != 2 {
-		t.Errorf("after the barrier, isRestored is %t and %d messages are sent", confirmer.isRestored, len(f.sent))
+	if !confirmer.IsRestored() || len(f.sent) != 2 {
+		t.Errorf("after the barrier, isRestored is %t and %d messages are sent", confirmer.IsRestored(), len(f.sent))
 	}
 }

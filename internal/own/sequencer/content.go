@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
 // maxPendingErasures refuses erasures while the disk cannot keep up, which
@@ -93,7 +94,7 @@ func startRead[Result any](
 	isCovered := s.erasures.covers(lastSequence)
 	check := func() error {
 		// The leader checks its own state before it answers an erasureExchange.
-		if isCovered && !s.confirmer.isAlarmRefusingReads() {
+		if isCovered && !s.confirmer.IsAlarmRefusingReads() {
 			return nil
 		}
 		return s.checkReadable()
@@ -259,14 +260,14 @@ func (s *Sequencer) createErasureItems(
 		for _, sequence := range lostSequences {
 			for _, secret := range secrets {
 				// An erasure's block that names no sequence would look adopted.
-				tags, sequences = append(tags, computeLostErasureTag(secret, sequence)), append(sequences, sequence)
+				tags, sequences = append(tags, recovery.ComputeLostErasureTag(secret, sequence)), append(sequences, sequence)
 			}
 		}
 	}
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
 		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: slices.Compact(sequences[start:end])}
-		if !s.confirmer.isBarred() {
+		if !s.confirmer.IsBarred() {
 			item.Kind = ownchain.ItemEmpty
 			item.Header = block.Header{Empty: true, Tags: tags[start:end]}
 			costBytes += quota.EstimateBlockCost(0, end-start)

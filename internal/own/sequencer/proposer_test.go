@@ -29,7 +29,7 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 	node := &electedNode{clusterNode: f}
 	f.isSigningAllowed = true
 	var completedHeads []uint64
-	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.maySign}
+	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.MaySign}
 	p.admitProposal = func(*ownchain.Proposal, int64) bool { return true }
 	p.isRotationUnpublished = func() bool { return false }
 	p.hasSigningKey = func() bool { return true }

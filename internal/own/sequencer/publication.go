@@ -28,9 +28,9 @@ const (
 
 // signingGuard decides whether committed blocks may be signed.
 type signingGuard interface {
-	maySign() bool
-	// checkOwnBlocks compares the block store with the chain, and returns the store's own head.
-	checkOwnBlocks() (block.ID, error)
+	MaySign() bool
+	// CheckOwnBlocks compares the block store with the chain, and returns the store's own head.
+	CheckOwnBlocks() (block.ID, error)
 }
 
 // publisher hands the leader's committed blocks to the graph as signed ranges.
@@ -72,7 +72,7 @@ func (p *publisher) handleAgreement(sequence uint64) {
 	p.schedule()
 }
 
-func (p *publisher) mayPublish() bool { return p.node.IsLeader() && p.guard.maySign() }
+func (p *publisher) mayPublish() bool { return p.node.IsLeader() && p.guard.MaySign() }
 
 // isProgressing reports whether this node publishes, and its blocks pass its own gate.
 func (p *publisher) isProgressing() bool { return p.mayPublish() && p.stalledTicks < republishTicks }
@@ -93,7 +93,7 @@ func (p *publisher) publishBlocks() error {
 	if p.isSigning || !p.mayPublish() {
 		return nil
 	}
-	storeHead, err := p.guard.checkOwnBlocks()
+	storeHead, err := p.guard.CheckOwnBlocks()
 	if err != nil {
 		return err
 	}

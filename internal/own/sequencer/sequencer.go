@@ -12,7 +12,6 @@ package sequencer
 
 import (
 	"cmp"
-	"crypto"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
@@ -34,8 +33,8 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/recovery"
 	"github.com/salvora/blocklace/internal/own/slotfile"
-	"github.com/salvora/blocklace/roster"
 )
 
 const (
@@ -51,10 +50,8 @@ const (
 // are safe for concurrent use.
 type Graph interface {
 	cluster.Graph
-	Roster() *roster.Roster
-	IsBarred(member block.MemberID) bool
+	recovery.Graph
 	IsRecovered() bool
-	IsOwnChainRecovered() bool
 	IsCatchingUp() bool
 	// CheckCurrent fails if the node's graph lags behind its siblings'.
 	CheckCurrent() error
@@ -66,12 +63,9 @@ type Graph interface {
 	GetReferenceLimit(member block.MemberID) quota.ReferenceLimit
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
-	ListPeers() []block.MemberID
 	AskPeers(ids []block.ID, handleAnswer replica.HolderAnswerHandler)
-	ListPeerReports() []replica.PeerReport
 	Publish(signed block.Range)
 	FetchTargets(own []block.Range)
-	SetRecoveredOwnSequence(sequence uint64)
 	// SelectTips returns blocks that are durable on two nodes.
 	SelectTips(limit int, recordsOnly bool) []block.ID
 	// SelectWithoutSecondHolder returns those of the node's durable blocks that no sibling is known to hold.
@@ -79,10 +73,7 @@ type Graph interface {
 }
 
 // Keyring holds the node's signing keys. Its methods are safe for concurrent use.
-type Keyring interface {
-	Credentials() []block.Credential
-	Signer(key block.PublicKey) (crypto.Signer, bool)
-}
+type Keyring = recovery.Keyring
 
 // Options configures a Sequencer.
 type Options struct {
@@ -108,7 +99,7 @@ type Options struct {
 	// IsRestored states that Directory was restored, and that the chain has not been
 	// confirmed since. Every peer must then report, and an empty peer set confirms nothing.
 	IsRestored bool
-	Marks      Marks
+	Marks      recovery.Marks
 	// UnknownPeerWait is how long a restored chain stays unconfirmed after every known peer has reported, so that
 	// a peer that was admitted after the backup can deliver its admission. It also outlasts the pending own ranges
 	// of members that are no peers.
@@ -137,6 +128,7 @@ type Sequencer struct {
 	chain     *ownchain.Chain
 	graph     Graph
 	finalized *protocol.Finalized
+	logger    *slog.Logger
 	onFailure func(error)
 	// getStoreHead returns the last own block in this node's block store.
 	getStoreHead func() block.ID
@@ -145,8 +137,6 @@ type Sequencer struct {
 	counters   Counters
 	// isStarted is set once the node's recovery has adopted a term.
 	isStarted    bool
-	recovered    recoveredLog
-	blockage     leaderBlockage
 	isAPIStalled atomic.Bool
 	// adoptedSequence is the last adopted block that this process has applied, or else the head of its checkpoint.
 	adoptedSequence uint64
@@ -159,7 +149,7 @@ type Sequencer struct {
 	pointers   *pointerChecker
 	publisher  *publisher
 	tips       *tipSelector
-	confirmer  *confirmer
+	confirmer  *recovery.Confirmer
 	repairer   *repairer
 	maintainer *maintainer
 	space      *spaceTracker
@@ -194,7 +184,13 @@ func New(options Options) (*Sequencer, error) {
 	_, finalized := chain.Log().GetFinalized()
 	options.Finalized.Raise(finalized)
 	random := rand.New(rand.NewChaCha8(seed))
-	s := &Sequencer{chain: chain, graph: options.Graph, finalized: options.Finalized, onFailure: options.OnFailure}
+	s := &Sequencer{
+		chain:     chain,
+		graph:     options.Graph,
+		finalized: options.Finalized,
+		logger:    options.Logger,
+		onFailure: options.OnFailure,
+	}
 	s.adoptedSequence = chain.Head().Sequence
 	s.executor = cluster.NewExecutor(options.Loop, cluster.Hooks{
 		OnWake:        func() error { return s.node.Receive() },
@@ -223,8 +219,6 @@ func New(options Options) (*Sequencer, error) {
 	}
 	s.Handler = s.node
 	s.createComponents(&options, s.node, random.Uint64()|1)
-	s.recovered.reportedSequence = replica.UnknownOwnSequence
-	options.Graph.SetRecoveredOwnSequence(replica.UnknownOwnSequence)
 	s.updateStatus()
 	s.executor.Post(s.node.Start)
 	s.executor.StartTicks()
@@ -236,30 +230,6 @@ func New(options Options) (*Sequencer, error) {
 func (s *Sequencer) Close() error {
 	s.stop(errors.New("the sequencer is closed"))
 	return s.chain.Close()
-}
-
-// OverrideSiblings ends the wait for an unreachable sibling's answer or release. If this
-// node's disk was wiped or rolled back, acknowledged appends that only the
-// missing sibling still holds are lost, and their sequences can be signed again.
-func (s *Sequencer) OverrideSiblings() {
-	s.executor.Post(func() error {
-		s.confirmer.overrideSiblings()
-		return s.node.OverrideSiblings()
-	})
-}
-
-// OverridePeers lets the chain continue without the report of half of the
-// peers, unless it is known to be restored. If two nodes were rolled back and a peer holds a later own block, the
-// next append forks the chain and the organization is convicted.
-func (s *Sequencer) OverridePeers() { s.executor.Post(s.confirmer.override) }
-
-// ExcludePeers lets the chain continue without the reports of members, also after a restore. If one of them holds
-// a later own block, the next append forks the chain and the organization is convicted.
-func (s *Sequencer) ExcludePeers(members []block.MemberID) {
-	s.executor.Post(func() error {
-		s.confirmer.excludePeers(members)
-		return nil
-	})
 }
 
 // Resign prepares a planned stop. The node campaigns no more and, if it leads,
@@ -317,19 +287,15 @@ func (s *Sequencer) advance() error {
 	if err := s.node.Advance(); err != nil {
 		return err
 	}
-	if err := s.confirmer.compareHeldGraph(); err != nil {
+	if err := s.confirmer.Advance(); err != nil {
 		return err
 	}
 	if err := s.agreement.advance(); err != nil {
 		return err
 	}
-	if err := s.confirmer.finishRestore(); err != nil {
-		return err
-	}
 	if s.isStarted {
 		s.maintainer.advance()
 	}
-	s.reportRecoveredSequence()
 	s.node.Flush()
 	s.receipts.startJobs()
 	s.operations.dropFinished()
@@ -338,16 +304,15 @@ func (s *Sequencer) advance() error {
 }
 
 func (s *Sequencer) handleTick() error {
-	s.operations.expire(s.confirmer.maySign())
+	s.operations.expire(s.confirmer.MaySign())
 	s.node.Tick()
 	if !s.isStarted {
 		return nil
 	}
-	if err := s.confirmer.tick(); err != nil {
+	if err := s.confirmer.Tick(); err != nil {
 		return err
 	}
 	s.space.tick()
-	s.yieldIfBlocked()
 	s.erasures.tick()
 	s.agreement.tick()
 	s.proposer.tick()
@@ -363,7 +328,7 @@ func (s *Sequencer) handleTick() error {
 
 // handleDivergence leaves the chain to the siblings. It runs at each comparison, which repeats a failed transfer.
 func (s *Sequencer) handleDivergence(reason string) {
-	s.confirmer.raiseAlarm(reason)
+	s.confirmer.RaiseAlarm(reason)
 	if s.node.IsLeader() {
 		s.node.YieldLeadership(reason)
 	}

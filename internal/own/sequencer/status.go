@@ -3,6 +3,8 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
 const barredRestoreHint = "no peer reports to a barred member, so only `lace override peers` ends this wait, " +
@@ -40,14 +42,14 @@ func (s *Sequencer) updateStatus() {
 		SigningKey:         key.Key,
 		SigningKeySequence: key.FirstSequence,
 		WaitingFor:         s.describeWait(),
-		Alarm:              s.confirmer.describeAlarm(),
-		IsReadOnly:         s.confirmer.isBarred() && s.checkReadable() == nil,
-		IsRestored:         s.confirmer.isRestored,
-		MayLackDocuments: s.confirmer.isRestored && !s.confirmer.isConfirmed && !s.confirmer.reports.hasReport &&
-			!s.confirmer.isBarred(),
-		PendingErasures: chain.Log().PendingOverwriteCount(),
-		PendingRepairs:  s.repairer.countPending(),
-		Counters:        s.counters,
+		Alarm:              s.confirmer.DescribeAlarm(),
+		IsReadOnly:         s.confirmer.IsBarred() && s.checkReadable() == nil,
+		IsRestored:         s.confirmer.IsRestored(),
+		MayLackDocuments:   s.confirmer.MayLackDocuments(),
+		ConfirmationWait:   s.confirmer.GetWait().Reason,
+		PendingErasures:    chain.Log().PendingOverwriteCount(),
+		PendingRepairs:     s.repairer.countPending(),
+		Counters:           s.counters,
 	}
 	status.HasSiblingWithSpace = s.space.hasSiblingWithSpace()
 	nodeCounters := s.node.Counters()
@@ -73,25 +75,25 @@ func (s *Sequencer) getRole() Role {
 
 // describeWait says why the node refuses requests, or returns "".
 func (s *Sequencer) describeWait() string {
-	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+	if alarm := s.confirmer.DescribeAlarm(); alarm != "" {
 		// A barred member's alarm is permanent, and stops no reads.
-		if waitingFor := s.node.DescribeWait(); waitingFor != "" && !s.confirmer.isAlarmRefusingReads() {
+		if waitingFor := s.node.DescribeWait(); waitingFor != "" && !s.confirmer.IsAlarmRefusingReads() {
 			return waitingFor
 		}
-		if s.confirmer.isBarred() && s.confirmer.isRestored && !s.confirmer.isConfirmed {
-			alarm += "; reads and erasures wait for " + s.confirmer.describeWait() + "; " + barredRestoreHint
+		if s.confirmer.IsBarred() && s.confirmer.GetState() == recovery.Restoring {
+			alarm += "; reads and erasures wait for " + s.confirmer.GetWait().Description + "; " + barredRestoreHint
 		}
 		return "an operator, because signing has stopped: " + alarm
 	}
 	if s.space.isSuspended() {
 		return "disk space for the later entries of the own chain's log"
 	}
-	return cmp.Or(s.node.DescribeWait(), s.agreement.describeWait(), s.confirmer.describeWait())
+	return cmp.Or(s.node.DescribeWait(), s.agreement.describeWait(), s.confirmer.GetWait().Description)
 }
 
 // checkReady returns the error for a request that arrives now and needs a signature.
 func (s *Sequencer) checkReady() error {
-	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+	if alarm := s.confirmer.DescribeAlarm(); alarm != "" {
 		return fmt.Errorf("%w: %s", ErrSigningStopped, alarm)
 	}
 	if waitingFor := s.describeWait(); waitingFor != "" {
@@ -102,13 +104,13 @@ func (s *Sequencer) checkReady() error {
 
 // checkReadable is checkReady for reads, erasures and backups, which a barred member can still make.
 func (s *Sequencer) checkReadable() error {
-	if !s.confirmer.isBarred() || s.confirmer.isAlarmRefusingReads() {
+	if !s.confirmer.IsBarred() || s.confirmer.IsAlarmRefusingReads() {
 		return s.checkReady()
 	}
 	waitingFor := s.node.DescribeWait()
 	// No peer links to a barred member, so it waits for their reports only if a restore can have undone an erasure.
-	if waitingFor == "" && s.confirmer.isRestored {
-		waitingFor = s.confirmer.describeWait()
+	if waitingFor == "" && s.confirmer.IsRestored() {
+		waitingFor = s.confirmer.GetWait().Description
 	}
 	if waitingFor != "" {
 		return newUnavailableError(waitingFor)

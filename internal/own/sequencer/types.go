@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
 // Limits on one call.
@@ -139,6 +140,8 @@ type Status struct {
 	// LeaderIndex is the leader's node index, or -1.
 	LeaderIndex int
 	Term        uint64
+	// ConfirmationWait is why the end of the chain is unconfirmed. WaitingFor can name an earlier wait.
+	ConfirmationWait recovery.Reason
 	// ClusterID changes with each restore that the nodes know of, and only while the chain is unconfirmed.
 	ClusterID clusterid.ID
 	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.

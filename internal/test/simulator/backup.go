@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/recovery"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
@@ -212,7 +213,7 @@ func (o *Organization) emptyDiscardedDisks() {
 func (o *Organization) excludeDishonestPeers() {
 	o.isRestoring = o.isRestoring && slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasLostData })
 	isHeldUp := func(node *Node) bool {
-		return strings.HasPrefix(node.Core().Sequencer.Status().WaitingFor, "the own chain from these peers")
+		return node.Core().Sequencer.Status().ConfirmationWait == recovery.AwaitsReportedChain
 	}
 	if !o.isRestoring && !slices.ContainsFunc(o.listRunning(), isHeldUp) {
 		return

@@ -1,4 +1,4 @@
-package sequencer
+package recovery
 
 import "github.com/salvora/blocklace/internal/graph/replica"
 
@@ -14,9 +14,9 @@ type recoveredLog struct {
 }
 
 // reportRecoveredSequence tells the graph which own blocks to await before it denies any.
-func (s *Sequencer) reportRecoveredSequence() {
-	recovered, chain, confirmer := &s.recovered, s.chain, s.confirmer
-	if !recovered.isKnown && s.node.IsRecovered() {
+func (c *Confirmer) reportRecoveredSequence() {
+	recovered, chain := &c.recovered, c.options.Chain
+	if !recovered.isKnown && c.options.Node.IsRecovered() {
 		recovered.isKnown, recovered.lastIndex = true, chain.Log().Last().Index
 	}
 	// A new leader can truncate the uncommitted end.
@@ -26,17 +26,17 @@ func (s *Sequencer) reportRecoveredSequence() {
 	}
 	sequence := uint64(replica.UnknownOwnSequence)
 	switch {
-	case confirmer.isBarred():
+	case c.IsBarred():
 		sequence = 0 // Nothing more is published or fetched.
-	case !confirmer.isConfirmed && (confirmer.isRestored || chain.Head().Sequence == 0):
+	case c.state == Restoring || c.state == Unconfirmed && chain.Head().Sequence == 0:
 		// After a restore or a bootstrap, only the peers know the end of the chain.
-	case confirmer.alarm != "":
+	case c.alarm.reason != "":
 		sequence = 0
 	case recovered.isApplied:
-		sequence = max(recovered.sequence, confirmer.confirmedSequence)
+		sequence = max(recovered.sequence, c.confirmedSequence)
 	}
 	if sequence != recovered.reportedSequence {
 		recovered.reportedSequence = sequence
-		s.graph.SetRecoveredOwnSequence(sequence)
+		c.options.Graph.SetRecoveredOwnSequence(sequence)
 	}
 }
