@@ -222,7 +222,7 @@ func (u *unaryCall) Receive(response any) error {
 }
 
 func (u *unaryCall) runAttempt(retry *retrier, isHedged bool, response proto.Message) error {
-	if u.deadline.IsZero() {
+	if u.deadline.IsZero() || u.spec.Procedure == lacev1.LaceServiceRecordVerdictProcedure {
 		slots := u.client.getAttemptSlots(u.spec.Procedure)
 		select {
 		case slots <- struct{}{}:
@@ -240,13 +240,24 @@ func (u *unaryCall) runAttempt(retry *retrier, isHedged bool, response proto.Mes
 	if isHedged {
 		return u.callHedged(retry.index, response)
 	}
+	if spreadProcedures[u.spec.Procedure] {
+		if retry.failureCount == 0 {
+			retry.index = u.client.selectLessLoaded(retry.index)
+		}
+		retry.node().spreadCallCount.Add(1)
+		defer retry.node().spreadCallCount.Add(-1)
+	}
 	return u.callNode(u.ctx, retry.index, u.getRequest(), response)
 }
 
 func (c *Client) getAttemptSlots(procedure string) chan struct{} {
 	stored, isKnown := c.attemptSlots.Load(procedure)
 	if !isKnown {
-		stored, _ = c.attemptSlots.LoadOrStore(procedure, make(chan struct{}, maxConcurrentAttempts))
+		slotCount := maxConcurrentAttempts
+		if procedure == lacev1.LaceServiceRecordVerdictProcedure {
+			slotCount = maxConcurrentVerdicts
+		}
+		stored, _ = c.attemptSlots.LoadOrStore(procedure, make(chan struct{}, slotCount))
 	}
 	slots, _ := stored.(chan struct{})
 	return slots

@@ -33,6 +33,8 @@ type node struct {
 	isUntrusted atomic.Bool
 
 	appendTimer responseTimer
+	// spreadCallCount counts the attempts in progress of spreadProcedures.
+	spreadCallCount atomic.Int32
 
 	mutex                 sync.Mutex
 	appends, largeAppends *appendStream

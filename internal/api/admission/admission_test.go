@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -86,4 +87,23 @@ func TestJSONElementsInsideStringsAreNotCounted(t *testing.T) {
 	if size != MessageElementBytes+scalarElementBytes {
 		t.Errorf("size is %d, expected that of one object and one comma", size)
 	}
+}
+
+func TestDecisionCallsBeyondTheirLimitAreRefusedWhileAppendsAreAdmitted(t *testing.T) {
+	controller := NewController(0)
+	var first context.Context
+	for range MaxDecisionCalls {
+		ctx, err := openCall(t, controller, Decision, "")
+		check(t, err)
+		first = cmp.Or(first, ctx)
+	}
+	if _, err := openCall(t, controller, Decision, ""); err == nil {
+		t.Error("a call beyond the limit is admitted")
+	}
+	_, err := openCall(t, controller, Urgent, "")
+	check(t, err)
+	// A verdict that waits for a block leaves its slot.
+	check(t, GetCall(first).BeginWait())
+	_, err = openCall(t, controller, Decision, "")
+	check(t, err)
 }

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 const (
@@ -90,7 +92,7 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.input, _ = request.Context().Value(inputQueueKey{}).(*InputQueue)
 	if request.ProtoMajor == 2 && !class.IsAnonymous() {
 		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
-		c.mayWrite = c.closeConnection != nil && (class == Urgent || class == AppendStream)
+		c.mayWrite = c.closeConnection != nil && (class == Urgent || class == Decision || class == AppendStream)
 	}
 	switch class {
 	case ReadStream:
@@ -137,7 +139,7 @@ func (c *Call) interrupt(cause error) {
 // InterruptOnError ends the call with the first error of check, also while the call is idle or blocked in a write.
 // check runs on another goroutine, once per checkInterval.
 func (c *Call) InterruptOnError(check func() error) {
-	time.AfterFunc(checkInterval, func() {
+	time.AfterFunc(ctxtime.Coalesce(checkInterval), func() {
 		if c.body.ctx.Err() != nil {
 			return
 		}
@@ -194,7 +196,7 @@ func (c *Call) BeginWait() error {
 	if c.class == ReadStream || c.class == AppendStream {
 		return nil
 	}
-	if c.class == Unary || c.class == Urgent {
+	if c.class == Unary || c.class == Urgent || c.class == Decision {
 		if err := c.controller.moveToWaiting(c); err != nil {
 			return err
 		}
@@ -263,6 +265,9 @@ func (s *limitedStream) Receive(message any) error {
 	})
 	if err != nil {
 		return err
+	}
+	if s.call.class == Decision {
+		return s.call.AwaitIdleTime(s.ctx)
 	}
 	return s.call.yield(s.ctx)
 }

@@ -27,6 +27,9 @@ const (
 	Unary Class = iota
 	// Urgent is a unary call that does not queue with the reads: it changes something, or reports the status.
 	Urgent
+	// Decision is a unary write that takes several times the CPU time of an append. It starts only when sync and appends
+	// leave time for it, and then has their priority, so that started work completes.
+	Decision
 	// Traversal is a unary call that keeps about 100 KiB of state for as long as it runs.
 	Traversal
 	// ReadStream is a stream of responses.
@@ -37,7 +40,7 @@ const (
 	Anonymous
 	// AnonymousStream is a stream of small responses that needs no token.
 	AnonymousStream
-	// waiting is a Unary or Urgent call after Call.BeginWait.
+	// waiting is a Unary, Urgent or Decision call after Call.BeginWait.
 	waiting
 	classCount
 )
@@ -48,10 +51,13 @@ const (
 	MaxWaits      = 4096
 	MaxStreams    = 512
 	maxTraversals = 512
+	// MaxDecisionCalls is about half a second of one core. A longer queue would only delay the refusal.
+	MaxDecisionCalls = 1024
 	// MaxAnonymousCalls is also the limit of all requests without an accepted token, which take about 20 KiB each.
 	MaxAnonymousCalls = 1024
 	// MaxCalls is the sum of the limits of all classes.
-	MaxCalls = 2*MaxUnaryCalls + MaxWaits + maxTraversals + MaxAnonymousCalls + 2*MaxStreams + appendStreamReserve
+	MaxCalls = 2*MaxUnaryCalls + MaxDecisionCalls + MaxWaits +
+		maxTraversals + MaxAnonymousCalls + 2*MaxStreams + appendStreamReserve
 	// appendStreamReserve is how far append streams may exceed MaxStreams, so that readers cannot exclude them.
 	appendStreamReserve = 64
 	// maxWaitBytes limits the requests and records that waiting calls keep.
@@ -71,9 +77,9 @@ type Controller struct {
 	IsOverloaded func() bool
 
 	// Streams have their own queue, so that a backlog of other reads does not delay a watch.
-	reads, streams *readQueue
-	slots          [sourceCount]*semaphore.Weighted
-	waitBytes      *semaphore.Weighted
+	reads, streams, decisions *readQueue
+	slots                     [sourceCount]*semaphore.Weighted
+	waitBytes                 *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
 	// such call has its own, and they would otherwise fill the port.
 	maxOccupiedConnections int
@@ -112,6 +118,7 @@ func NewController(maxConnections int) *Controller {
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
 		streams:                newReadQueue(),
+		decisions:              newReadQueue(),
 		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
 		maxOccupiedConnections: cmp.Or(maxConnections*3/4, MaxCalls),
@@ -201,6 +208,8 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 	switch class {
 	case waiting:
 		limit, description = MaxWaits, "waiting calls"
+	case Decision:
+		limit, description = MaxDecisionCalls, "proposals and verdicts in progress"
 	case Traversal:
 		limit, description = maxTraversals, "GetWitnesses calls in progress"
 	case Anonymous:

@@ -72,3 +72,8 @@ func (c *Call) yield(ctx context.Context) error {
 	}
 	return c.controller.reads.wait(ctx, c.controller.IsOverloaded)
 }
+
+// AwaitIdleTime precedes a costly part of a write. It queues like a step of a read, but not behind those.
+func (c *Call) AwaitIdleTime(ctx context.Context) error {
+	return c.controller.decisions.wait(ctx, c.controller.IsOverloaded)
+}

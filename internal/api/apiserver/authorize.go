@@ -31,9 +31,9 @@ var policies = map[string]policy{
 	lacev1.LaceServiceAppendProcedure:         {right: auth.Append, class: admission.Urgent, readsNoFile: true},
 	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append, class: admission.Urgent, readsNoFile: true},
 	lacev1.LaceServiceStreamAppendProcedure:   {right: auth.Append, class: admission.AppendStream, readsNoFile: true},
-	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Urgent},
-	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Urgent},
-	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Urgent},
+	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Decision},
+	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Decision},
+	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Decision},
 	lacev1.LaceServiceGetDecisionProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
 	lacev1.LaceServiceListDecisionsProcedure:  {right: auth.ReadContent, needs: stateCurrent, showsDocuments: true},
 	lacev1.LaceServiceWatchDecisionsProcedure: {
@@ -103,7 +103,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		stream = admission.LimitStream(ctx, stream, required.right == auth.Append)
 		authorize := func() error { return s.checkAccess(ctx, required) }
-		if required.class != admission.Urgent {
+		if required.class != admission.Urgent && required.class != admission.Decision {
 			checksSends := required.class != admission.AppendStream
 			stream = &authorizedStream{ServerStream: stream, authorize: authorize, checksSends: checksSends}
 		}

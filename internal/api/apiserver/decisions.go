@@ -243,7 +243,9 @@ func (s *decisionService) readChanges(
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, nil, false, err
 	}
-	response = &lacev1.WatchDecisionsResponse{}
+	if response = new(lacev1.WatchDecisionsResponse); changes.IsCurrent() {
+		return response, nil, false, nil
+	}
 	describer := changeDescriber{standing: s.getStanding(), now: time.Now()}
 	if !filter.OverdueAt.IsZero() {
 		filter.OverdueAt = describer.now

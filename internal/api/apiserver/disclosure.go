@@ -56,10 +56,7 @@ func (s *backend) markDisclosed(ctx context.Context, sequences []uint64) error {
 	if len(sequences) == 0 {
 		return nil
 	}
-	_, err := await(ctx, func(done func(struct{}, error)) {
-		s.Sequencer.MarkDisclosed(sequences, func(err error) { done(struct{}{}, err) })
-	})
-	return err
+	return awaitError(ctx, func(done func(error)) { s.Sequencer.MarkDisclosed(sequences, done) })
 }
 
 func (s *decisionService) CheckDisclosure(
@@ -147,7 +144,7 @@ func (s *decisionService) verifyDisclosure(
 	if err := jsonfile.Decode(document, disclosure); err != nil {
 		return nil, newInvalidArgument("disclosure is not a document from Disclose: %v", err)
 	}
-	stored, err := s.waitForBlock(ctx, disclosure.Block, deadline)
+	stored, err := s.waitAndLoad(ctx, disclosure.Block, deadline, s.decisions.LoadProposal)
 	if err != nil {
 		return nil, err
 	}

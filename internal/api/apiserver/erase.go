@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -115,6 +116,9 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 func (s *recordService) awaitVerdicts(ctx context.Context) error {
 	// A sibling's frontier proves nothing on a full disk, since it can be that of another full node.
 	if !s.Space.IsLow() {
+		if err := admission.GetCall(ctx).AwaitIdleTime(ctx); err != nil { // A search follows.
+			return err
+		}
 		return s.awaitSiblingFrontier(ctx, selectAllCreators)
 	}
 	remedy := "add space, or erase them regardless with abandon (lace erase --abandon)"

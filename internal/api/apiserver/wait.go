@@ -69,6 +69,15 @@ func (s *backend) waitUntil(
 
 // waitForBlock returns a block once the node and a sibling hold it, or "not_found" at deadline.
 func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.Time) (feed.Block, error) {
+	return s.waitAndLoad(ctx, id, deadline, (&feed.Loader{View: s.view}).Load)
+}
+
+func (s *backend) waitAndLoad(
+	ctx context.Context,
+	id block.ID,
+	deadline time.Time,
+	load func(block.ID) (feed.Block, error),
+) (feed.Block, error) {
 	isHeld, err := s.waitUntil(ctx, deadline, newScope(id.Creator), func() (bool, error) { return s.view.Contains(id) })
 	if err != nil {
 		return feed.Block{}, err
@@ -76,7 +85,7 @@ func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.T
 	if !isHeld {
 		return feed.Block{}, connect.Errorf(connect.CodeNotFound, "node does not expose block %s", id)
 	}
-	stored, err := (&feed.Loader{View: s.view}).Load(id)
+	stored, err := load(id)
 	if err != nil {
 		return feed.Block{}, err
 	}

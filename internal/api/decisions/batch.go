@@ -5,11 +5,18 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// A step sleeps for rowPause after rowsPerPause rows, which take about 2 ms. On one core, each hop of a block or an append
+// would otherwise wait for a time slice of 10 ms, and only a sleep lets the runtime poll the sockets.
+const (
+	rowsPerPause = 64
+	rowPause     = 200 * time.Microsecond
 )
 
 // batch is the work of one step, which takes effect with its checkpoint.
@@ -206,7 +213,7 @@ func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match
 	if err != nil {
 		return err
 	}
-	lookups, loader := make([]lookup, len(rows)), sourceLoader{Loader: feed.Loader{View: b.view}}
+	lookups := make([]lookup, len(rows))
 	var candidates []candidate
 	for i, matched := range rows {
 		// A sequence does not identify a block of a forked chain.
@@ -223,7 +230,7 @@ func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match
 	// Each range is then loaded once, and a block after its ancestors.
 	slices.SortFunc(candidates, func(a, b candidate) int { return a.source.Compare(b.source) })
 	for _, c := range slices.Compact(candidates) {
-		if c.row.answers, err = b.finder.addSource(c.row.proposal, c.row.answers, c.source, &loader); err != nil {
+		if c.row.answers, err = b.finder.addSource(c.row.proposal, c.row.answers, c.source); err != nil {
 			return err
 		}
 	}
@@ -238,15 +245,23 @@ type candidate struct {
 
 // updateRows runs the lookups, and stores their rows as of the position.
 func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup) error {
-	// The tags are awaited before they are looked up, so that no verdict falls between the two.
-	for _, l := range lookups {
-		b.matcher.replaceExpected(l.row.record.Sequence, nil, l.listTagBits())
+	for part := range slices.Chunk(lookups, rowsPerPause) {
+		// The tags are awaited before they are looked up, so that no verdict falls between the two.
+		for _, l := range part {
+			b.matcher.replaceExpected(l.row.record.Sequence, nil, l.listTagBits())
+		}
+		err := b.finder.runLookups(ctx, part)
+		for i := 0; i < len(part) && err == nil; i++ {
+			err = b.storeRow(stored, part[i])
+		}
+		if err != nil {
+			return err
+		}
+		if len(part) == rowsPerPause && !b.tracker.isRebuilding.Load() {
+			time.Sleep(rowPause)
+		}
 	}
-	err := b.finder.runLookups(ctx, lookups)
-	for i := 0; i < len(lookups) && err == nil; i++ {
-		err = b.storeRow(stored, lookups[i])
-	}
-	return err
+	return nil
 }
 
 func (b *batch) storeRow(stored tables, completed lookup) error {

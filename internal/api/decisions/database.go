@@ -29,6 +29,8 @@ type database struct {
 	tree  *pagetree.File
 	// generation counts the files that were opened. Revisions of different generations are unrelated.
 	generation uint64
+	// changeCount counts the transactions and the files.
+	changeCount uint64
 }
 
 func (d *database) recordCorruption(err error) error {
@@ -65,6 +67,7 @@ func (d *database) open() error {
 	defer d.mutex.Unlock()
 	d.tree = tree
 	d.generation++
+	d.changeCount++
 	return d.recordCorruption(err)
 }
 
@@ -97,6 +100,7 @@ func (d *database) view(access func(tables) error) error {
 }
 
 func (d *database) write(access func(tables) error) error {
+	d.changeCount++
 	return d.recordCorruption(d.tree.Update(func(tx *pagetree.Transaction) error { return access(openTables(tx)) }))
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
@@ -53,6 +52,7 @@ type finder struct {
 	view   blockstore.View
 	index  *refindex.Index
 	floors floors
+	loader sourceLoader
 
 	mutex        sync.Mutex
 	recent, aged map[searchKey]search
@@ -119,7 +119,7 @@ func (f *finder) continueSearches(
 	searches map[block.MemberID]*search,
 	since refindex.Position,
 ) error {
-	loader, unfinished := sourceLoader{Loader: feed.Loader{View: f.view}}, maps.Clone(searches)
+	unfinished := maps.Clone(searches)
 	// Without a fork, a member's further blocks all follow its first verdict.
 	isAnswered := func(member block.MemberID, result *search) bool {
 		return len(result.answers) > 0 && !f.view.HasForks(member)
@@ -132,7 +132,7 @@ func (f *finder) continueSearches(
 		}
 		for _, source := range page.Sources {
 			if result := unfinished[source.Creator]; !isAnswered(source.Creator, result) {
-				result.answers, err = f.addSource(proposal, result.answers, source, &loader)
+				result.answers, err = f.addSource(proposal, result.answers, source)
 			}
 			if err := cmp.Or(ctx.Err(), err); err != nil {
 				return err
@@ -159,41 +159,13 @@ func (f *finder) findStart(proposal *decision.Proposal) refindex.Position {
 	return f.floors.find(proposal.ID.Sequence)
 }
 
-// sourceLoader reads the blocks that the index names. It keeps the last range, so that neighboring blocks cost one read.
-type sourceLoader struct {
-	feed.Loader
-	// mainRange is the last range that was loaded from a main branch.
-	mainRange *block.HashedRange
-}
-
-// load returns the block source, which lacks its hash if it is on a main branch.
-func (l *sourceLoader) load(source block.ID) (stored feed.Block, err error) {
-	if source.Hash != (block.Hash{}) {
-		return l.Load(source)
-	}
-	if r := l.mainRange; r != nil && r.Creator == source.Creator && r.First <= source.Sequence &&
-		source.Sequence <= r.Last() &&
-		!l.View.HasForks(source.Creator) {
-		source.Hash = r.Hashes[source.Sequence-r.First]
-	} else if source.Hash, err = l.View.HashAt(
-		source.Creator,
-		source.Sequence,
-	); err != nil {
-		return stored, err
-	}
-	stored, err = l.Load(source)
-	l.mainRange = stored.Range
-	return stored, err
-}
-
 // addSource adds the verdict of source to answers, which are sorted, unless it has none or follows another on its branch.
 func (f *finder) addSource(
 	proposal *decision.Proposal,
 	answers []foundAnswer,
 	source block.ID,
-	loader *sourceLoader,
 ) ([]foundAnswer, error) {
-	stored, err := loader.load(source)
+	stored, err := f.loader.load(source)
 	if err != nil {
 		return answers, err
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
@@ -55,12 +54,11 @@ func (f *finder) runLookups(ctx context.Context, lookups []lookup) error {
 		sources = append(sources, page.Sources...)
 	}
 	slices.SortFunc(sources, block.ID.Compare)
-	loader := sourceLoader{Loader: feed.Loader{View: f.view}}
 	for _, source := range sources {
-		stored, err := loader.load(source)
+		stored, err := f.loader.load(source)
 		for i := 0; err == nil && i < len(stored.Header.Tags); i++ {
 			if answered := rows[refindex.GetTagKey(source.Creator, &stored.Header.Tags[i])]; answered != nil {
-				answered.answers, err = f.addSource(answered.proposal, answered.answers, source, &loader)
+				answered.answers, err = f.addSource(answered.proposal, answered.answers, source)
 			}
 		}
 		if err := cmp.Or(ctx.Err(), err); err != nil {

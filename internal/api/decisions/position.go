@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -64,6 +65,8 @@ type Position struct {
 	// unpublished is the last own block with a tag, if a barred member's graph lacked it. Its creator is anyMember. A
 	// stream follows the records up to it, but the position does not include their verdicts.
 	unpublished block.ID
+	// getEncoding, unless it is nil, spares the streams that share the position its encoding.
+	getEncoding func() []byte
 }
 
 func newEmptyPosition() *Position {
@@ -71,11 +74,11 @@ func newEmptyPosition() *Position {
 }
 
 func (p *Position) clone() *Position {
-	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss, p.unpublished}
+	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss, p.unpublished, nil}
 }
 
 func (p *Position) withLoss(lost loss) *Position {
-	return &Position{p.heads, p.forks, p.standing, lost, p.unpublished}
+	return &Position{p.heads, p.forks, p.standing, lost, p.unpublished, nil}
 }
 
 // getLastRecord returns the sequence of the last block of self whose record a stream at the position has passed.
@@ -178,6 +181,9 @@ func (p *Position) addFork(view blockstore.View, id block.ID) error {
 // merge adds to p what other has beyond it, so that a stream never moves back when it changes nodes. The revocations
 // are those of p: a watch starts only once its node has the documents of a sibling, and so all that were shown.
 func (p *Position) merge(view blockstore.View, other *Position) (*Position, error) {
+	if p.subsumes(other) {
+		return p, nil
+	}
 	merged := p.clone()
 	if other.unpublished.Sequence > merged.unpublished.Sequence {
 		merged.unpublished = other.unpublished
@@ -204,7 +210,28 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 	return merged, nil
 }
 
+// subsumes is a sufficient condition for merge to add nothing.
+func (p *Position) subsumes(other *Position) bool {
+	for member, head := range other.heads {
+		// A barred member's branches must be compared by hash.
+		if current := p.heads[member]; head != current && (head.Sequence > current.Sequence || p.standing.isBarred(member)) {
+			return false
+		}
+	}
+	return other.unpublished == p.unpublished && maps.Equal(other.standing, p.standing) &&
+		slices.Equal(other.forks, p.forks)
+}
+
+// share makes a position that no goroutine changes any more encode itself only once.
+func (p *Position) share() {
+	unshared := *p
+	p.getEncoding = sync.OnceValue(func() []byte { return unshared.appendEncoding(nil) })
+}
+
 func (p *Position) appendEncoding(dst []byte) []byte {
+	if p.getEncoding != nil {
+		return append(dst, p.getEncoding()...)
+	}
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.heads), block.ID.Compare))
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.standing), block.ID.Compare))
 	forks := p.forks

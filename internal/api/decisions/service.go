@@ -82,7 +82,7 @@ func Start(options Options) *Service {
 		space:    options.Space,
 		database: &database{fs: options.FS, directory: options.Directory},
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
-		finder:   &finder{self: options.Self, view: view, index: options.Index},
+		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},
 	}
 	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost
 	s.tracker = newTracker(s, options)

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 // maxListedChanges bounds the memory of a stream. One that is further behind visits all rows.
@@ -27,7 +28,8 @@ type Stream struct {
 	revision, targetRevision, generation uint64
 	// remaining has the sequences that are left to visit on the way to cursor.to.
 	remaining selection
-	advanced  <-chan struct{}
+	// changed is that of the result which cursor.to, or else cursor.from, covers. It is nil until the stream has reached one.
+	changed chan struct{}
 }
 
 // Watch returns the stream of the changes after a cursor from any node of the member. Without a
@@ -152,17 +154,18 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 // Cursor resumes after the changes that Read has delivered.
 func (w *Stream) Cursor() string { return w.cursor.encode(w.service.self) }
 
-// Wait returns when Read may have more changes, after it has reported that it has none. That takes
-// about a second at most. It fails if the node cannot follow the decisions, since silence would then mislead.
+// Wait returns when Read may have more changes, after it has reported that it has none, or after idleInterval. It fails
+// if the node cannot follow the decisions, since silence would then mislead.
 func (w *Stream) Wait(ctx context.Context) error {
 	select {
-	case <-w.advanced:
-		return nil
-	case <-time.After(idleInterval + w.service.tracker.catchUpTimeout):
-		return errNotCaughtUp
+	case <-w.changed:
+	case <-time.After(ctxtime.Coalesce(idleInterval)):
+		if tracker := w.service.tracker; time.Since(tracker.result.Load().endedAt) > idleInterval+tracker.catchUpTimeout {
+			return errNotCaughtUp
+		}
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return ctx.Err()
 }
 
 // selectChanged selects the rows that can have a change between the cursor's positions.
@@ -179,13 +182,21 @@ func (w *Stream) selectChanged(stored tables) {
 	w.remaining.removeBefore(w.cursor.nextSequence)
 }
 
+// IsCurrent reports that Read has no change, at little cost. The cursor then means the same without the blocks since.
+func (w *Stream) IsCurrent() bool {
+	return w.cursor.to == nil && w.service.tracker.result.Load().changed == w.changed
+}
+
 // Read passes the next changes to deliver, until that refuses one or a bounded amount of work is done.
 // After an error the stream must not be used.
 func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore bool, err error) {
+	if w.IsCurrent() {
+		return false, nil
+	}
 	s, isNewInterval := w.service, w.cursor.to == nil
 	if isNewInterval {
 		head := s.tracker.result.Load()
-		w.targetRevision, w.advanced = head.revision, head.advanced
+		w.targetRevision, w.changed = head.revision, head.changed
 		w.cursor.passRestore(head.position.loss, s.self)
 		if w.cursor.to, err = head.getStreamPosition(s.self).merge(s.view, w.cursor.from); err != nil {
 			return false, err
@@ -228,7 +239,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	}
 	w.cursor.progress, w.revision = progress{from: w.cursor.to}, w.targetRevision
 	// A stream that resumed between two positions has yet to look at the tracker's position.
-	return w.advanced == nil, nil
+	return w.changed == nil, nil
 }
 
 func (w *Stream) deliverRow(visited *row, deliver func(*Change) bool) (isDelivered bool, _ error) {

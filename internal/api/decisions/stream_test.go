@@ -296,3 +296,41 @@ func TestWatchThatVisitsAllRowsRepeatsNoErasure(t *testing.T) {
 		t.Errorf("kinds of the changes are %v, expected only the addition", kinds)
 	}
 }
+
+func TestOtherMembersBlocksLeaveAnIdleStreamCurrent(t *testing.T) {
+	n := newWorld(t, 3).startNode()
+	proposal := n.propose(n.newRule(1, 1))
+	n.receive(n.chains...)
+	stream := testnetwork.Must(n.Watch(t.Context(), "", false))
+	defer stream.Close()
+	countChanges := func() (count int) {
+		for hasMore := true; hasMore; {
+			hasMore = testnetwork.Must(stream.Read(t.Context(), func(*Change) bool { count++; return true }))
+		}
+		return count
+	}
+	countChanges()
+	// A checkpoint is saved every saveInterval, and ends the stream's wait.
+	outdatedCount := 0
+	for range 20 {
+		n.chains[2].AppendHeader(block.Header{Tags: drawDecoyTag()})
+		n.receive(n.chains...)
+		if n.waitForTracker(); !stream.IsCurrent() {
+			outdatedCount += 1 + countChanges()
+		}
+	}
+	if outdatedCount > 10 {
+		t.Errorf("%d of 20 unrelated blocks make the stream read, expected none but for checkpoints", outdatedCount)
+	}
+	// A list stores the row of a record before its block is published.
+	for index, addBlock := range []func(){
+		func() { answer(n.chains[1], proposal, block.VerdictApprove) },
+		func() { n.propose(nil); n.waitForTracker(); countChanges() },
+	} {
+		addBlock()
+		n.receive(n.chains...)
+		if n.waitForTracker(); stream.IsCurrent() || countChanges() != 1 {
+			t.Errorf("block %d makes no single change", index)
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -22,6 +24,8 @@ const (
 	stepInterval = 20 * time.Millisecond
 	// idleInterval separates the steps of a node that no client follows, and notices sanctions in a quiet network.
 	idleInterval = time.Second
+	// maxOverloadPause leaves a call that waits for a step most of maxLag.
+	maxOverloadPause = 500 * time.Millisecond
 	// retryInterval follows a step that failed, as while the node recovers.
 	retryInterval = 100 * time.Millisecond
 	// warningInterval keeps a lasting failure from filling the log.
@@ -42,6 +46,21 @@ type stepResult struct {
 	generation uint64
 	// advanced is closed by the next such step.
 	advanced chan struct{}
+	// changed is closed by the next such step that may give a stream a change. The results before that share it.
+	changed chan struct{}
+	// changeCount is that of the database.
+	changeCount uint64
+	endedAt     time.Time
+}
+
+// mayHaveChanges reports whether a stream that has passed r can have a change in next. Other members' blocks make one
+// only through a transaction, but own blocks also by publishing the records of existing rows.
+func (r *stepResult) mayHaveChanges(next *stepResult, self block.MemberID) bool {
+	if r.position == nil || r.changeCount != next.changeCount {
+		return true
+	}
+	published := r.position.heads[self]
+	return published.Sequence < next.recorded.Sequence && published != next.position.heads[self]
 }
 
 // tracker schedules the steps that keep the stored states current.
@@ -72,7 +91,7 @@ func newTracker(service *Service, options Options) *tracker {
 		updater: &updater{Service: service, matcher: options.Matcher},
 		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1), catchUpTimeout: maxLag,
 	}
-	t.result.Store(&stepResult{advanced: make(chan struct{})})
+	t.result.Store(&stepResult{advanced: make(chan struct{}), changed: make(chan struct{})})
 	t.isRebuilding.Store(true)
 	return t
 }
@@ -141,6 +160,7 @@ func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
 func (t *tracker) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		storeChanged, wasCorrupt := t.store.Changed(), t.database.isCorrupt.Load()
+		start := time.Now()
 		hasBacklog, err := t.runStep(ctx)
 		isDiscarded := !wasCorrupt && t.database.isCorrupt.Load()
 		// A full disk ends the wait for the index, as it does that for the states.
@@ -157,6 +177,9 @@ func (t *tracker) run(ctx context.Context) {
 			t.logFailure(t.eraser.removeErased(ctx, t.current))
 			t.logFailure(t.eraser.scrubIfDue())
 			t.logFailure(t.eraser.verifyIfDue())
+		}
+		if t.replica.IsOverloaded() { // The steps then get half of the time at most, whoever waits for them.
+			ctxtime.Sleep(ctx, min(time.Since(start), maxOverloadPause))
 		}
 		pause, wakeup := stepInterval, t.wakeup
 		if err != nil {
@@ -209,10 +232,23 @@ func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isUrgent)
 	if err == nil && !hasBacklog {
 		t.behindSince.Store(nil)
-		t.result.Store(&stepResult{t.current, requestCount, t.database.generation, make(chan struct{})})
-		close(previous.advanced)
+		t.publishResult(previous, requestCount)
 	}
 	return hasBacklog, err
+}
+
+func (t *tracker) publishResult(previous *stepResult, requestCount uint64) {
+	next := &stepResult{
+		checkpoint: t.current, requestCount: requestCount, generation: t.database.generation,
+		advanced: make(chan struct{}), changed: previous.changed, changeCount: t.database.changeCount, endedAt: time.Now(),
+	}
+	if previous.mayHaveChanges(next, t.self) {
+		next.changed = make(chan struct{})
+		defer close(previous.changed)
+	}
+	next.position.share()
+	t.result.Store(next)
+	close(previous.advanced)
 }
 
 func isTransient(err error) bool {

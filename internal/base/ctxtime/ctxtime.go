@@ -18,3 +18,9 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		return false
 	}
 }
+
+// Coalesce shortens duration by up to a tenth, to a common time, so that the periodic timers of many idle calls wake the
+// process together.
+func Coalesce(duration time.Duration) time.Duration {
+	return time.Until(time.Now().Add(duration).Truncate(duration / 10))
+}
