@@ -22,7 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
@@ -66,7 +66,7 @@ type node struct {
 	signingKeyError atomic.Pointer[error]
 
 	process     cluster.Process
-	graphMemory replica.Memory
+	graphMemory quorum.Memory
 	// superseded receives a value when another process has taken the node index.
 	superseded chan struct{}
 	// hasDiscardedData mirrors the data directory, so that no status call waits for the disk.

@@ -109,6 +109,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		if required.class == admission.ReadStream {
 			admission.GetCall(ctx).InterruptOnError(authorize)
+			ctx = s.returning.markContext(ctx)
 		}
 		if required.needs != stateAny || required.showsDocuments {
 			stream = &barrierStream{ServerStream: stream, ctx: ctx, backend: s, policy: required}
@@ -129,6 +130,9 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 			return err // The handler still owns record.
 		}
 		failure := record.reportStored(s.translateError(err))
+		if required.class == admission.ReadStream && connect.CodeOf(failure) == connect.CodeUnavailable {
+			s.returning.recordRefusal(ctx)
+		}
 		if lacev1.ReportsSubmission(spec.Procedure) {
 			return record.reportNotSubmitted(failure)
 		}

@@ -8,8 +8,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 )
 
 // Two barriers keep a node from denying what its organization has shown:
@@ -54,9 +55,7 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 	if s.Replica.CheckCurrent() != nil {
 		timeout = staleBarrierTimeout
 	}
-	err := runBarrier(ctx, timeout, func(ctx context.Context) error {
-		return s.Replica.AwaitSiblingFrontier(ctx, selected)
-	})
+	err := s.runFrontierBarrier(ctx, timeout, selected)
 	if err != nil || selected == nil {
 		return err
 	}
@@ -96,8 +95,16 @@ func (s *backend) awaitCurrentMarks(ctx context.Context) error {
 	if err := s.checkRestoredDocuments(); err != nil {
 		return err
 	}
-	return runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
-		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
+	return s.runFrontierBarrier(ctx, barrierTimeout, documentScope)
+}
+
+// runFrontierBarrier ignores timeout for a returning caller. The barrier still fails once the node stops advancing.
+func (s *backend) runFrontierBarrier(ctx context.Context, timeout time.Duration, selected scope) error {
+	if isReturningCaller(ctx) {
+		timeout = lacev1.MaxWait
+	}
+	return runBarrier(ctx, timeout, func(ctx context.Context) error {
+		return s.Replica.AwaitSiblingFrontier(ctx, selected)
 	})
 }
 
@@ -129,16 +136,17 @@ func (s *backend) awaitDocumentHolder(ctx context.Context) error {
 }
 
 // runHolderBarrier gives a stream more time, since its client would have to open another. A stream is silent
-// meanwhile, so that time ends once the node is not current.
+// meanwhile, so that time ends once the node is not current, except for a returning caller.
 func (s *backend) runHolderBarrier(ctx context.Context, wait func(context.Context) error) error {
 	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.Spec.StreamType == connect.StreamTypeUnary {
 		return runBarrier(ctx, barrierTimeout, wait)
 	}
-	for deadline := time.Now().Add(replica.MaxStaleness); ; {
+	for deadline := time.Now().Add(quorum.MaxStaleness); ; {
 		startedAt := time.Now()
 		err := runBarrier(ctx, streamHolderPeriod, wait)
 		hasTimedOut := err != nil && ctx.Err() == nil && time.Since(startedAt) >= streamHolderPeriod
-		if !hasTimedOut || s.Replica.CheckCurrent() != nil || !time.Now().Before(deadline) {
+		isStale := s.Replica.CheckCurrent() != nil && !isReturningCaller(ctx)
+		if !hasTimedOut || isStale || !time.Now().Before(deadline) {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/feed"
-	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -96,7 +96,7 @@ func (s *backend) isBlockLost(
 		}
 	}
 	isSurveyComplete := startSurvey()
-	_, err = s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), newScope(id.Creator), func() (bool, error) {
+	_, err = s.waitUntil(ctx, time.Now().Add(quorum.MaxStaleness), newScope(id.Creator), func() (bool, error) {
 		isComplete := isSurveyComplete()
 		isHeld, err := s.view.Contains(id)
 		isLost = isComplete && !isHeld
@@ -113,7 +113,7 @@ func (s *backend) dropLostSummaries(ctx context.Context, text string, cause erro
 	}
 	// Once this node holds all that its siblings do, a digest that fails here fails there.
 	isSurveyComplete := s.Replica.StartSurvey()
-	isComplete, err := s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), documentScope, func() (bool, error) {
+	isComplete, err := s.waitUntil(ctx, time.Now().Add(quorum.MaxStaleness), documentScope, func() (bool, error) {
 		return isSurveyComplete(), nil
 	})
 	if !isComplete {
@@ -123,7 +123,7 @@ func (s *backend) dropLostSummaries(ctx context.Context, text string, cause erro
 	if err != nil || resolvable == text {
 		return "", cmp.Or(err, cause)
 	}
-	ctx, cancel := context.WithTimeout(ctx, replica.MaxStaleness)
+	ctx, cancel := context.WithTimeout(ctx, quorum.MaxStaleness)
 	defer cancel()
 	isAbsent, _ := await(ctx, func(done func(bool, error)) {
 		s.Replica.AskSiblings(anchors, func(isAbsent bool) { done(isAbsent, nil) })

@@ -80,6 +80,8 @@ type fakeReplica struct {
 	grantedHolderWait atomic.Int64
 	// lastUpdate is the argument of the latest call of SubmitUpdate, or nil.
 	lastUpdate atomic.Pointer[[]byte]
+	// frontierLag, unless it is 0, is the timeout beyond which a stale node passes AwaitSiblingFrontier.
+	frontierLag atomic.Int64
 	// beforeFrontier runs before a sibling's frontier is reached.
 	beforeFrontier atomic.Pointer[func(selectsCreator func(block.MemberID) bool)]
 }
@@ -93,19 +95,22 @@ func (r *fakeReplica) IsHeldByPeer(block.ID) bool { return !r.isUnreplicated.Loa
 
 func (r *fakeReplica) CheckCurrent() error {
 	if r.isStale.Load() {
-		return replica.ErrStale
+		return quorum.ErrStale
 	}
 	return nil
 }
 
-func (r *fakeReplica) AwaitSiblingFrontier(_ context.Context, selectsCreator func(block.MemberID) bool) error {
+func (r *fakeReplica) AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error {
 	if run := r.beforeFrontier.Load(); run != nil {
 		(*run)(selectsCreator)
 	}
 	if r.isWithoutSibling.Load() {
-		return replica.ErrStale
+		return quorum.ErrStale
 	}
 	if selectsCreator == nil {
+		return nil
+	}
+	if deadline, _ := ctx.Deadline(); r.frontierLag.Load() > 0 && int64(time.Until(deadline)) > r.frontierLag.Load() {
 		return nil
 	}
 	return r.CheckCurrent()

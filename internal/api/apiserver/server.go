@@ -120,6 +120,7 @@ type backend struct {
 	accessLog  *accesslog.Log
 	references *refindex.Index
 	decisions  *decisions.Service
+	returning  returningCallers
 }
 
 // Each service serves one group of calls. Its methods return plain errors, which the interceptor translates.

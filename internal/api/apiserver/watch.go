@@ -198,7 +198,7 @@ func (w *watch) fillResponse(
 	}
 	isDue := hasNews || hasBlocks
 	if !isDue {
-		if isDue, err = w.isDue(staleness); err != nil {
+		if isDue, err = w.isDue(ctx, staleness); err != nil {
 			return 0, err
 		}
 	}

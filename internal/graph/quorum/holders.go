@@ -15,32 +15,20 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
-	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
-
-// MaxStaleness is the age up to which a reached frontier keeps a node ready, and lets it keep a wait or a watch silent.
-const MaxStaleness = 3 * time.Second
 
 // ErrNoSecondHolder is wrapped by the errors of AwaitSecondHolder, AwaitDocumentHolder and CheckSharing.
 var ErrNoSecondHolder = errors.New("the node shows only what a sibling has stored too")
 
-// HolderOptions configures Holders.
-type HolderOptions struct {
-	Loop  eventloop.Loop
-	Store *blockstore.Store
-	// GetDocuments returns the roster updates and proofs in effect. It is safe for concurrent use.
-	GetDocuments func() *membership.State
-	// IsAlone reports that the operator has lifted the barriers. It is safe for concurrent use.
-	IsAlone func() bool
-}
-
-// Holders finds out which of the node's durable blocks and documents a sibling holds durably. Only those may be shown
+// holders finds out which of the node's durable blocks and documents a sibling holds durably. Only those may be shown
 // to a client or pointed to. Siblings push their durable heads, and a block is confirmed only by hash, since the
 // sibling may hold another branch.
-type Holders struct {
-	Siblings
-	options HolderOptions
+type holders struct {
+	options *Options
+	links   *linkSet
+	// isAlone reports that the operator has lifted the barriers.
+	isAlone func() bool
 	durable blockstore.View
 	trigger *eventloop.Trigger // runs update
 
@@ -77,7 +65,7 @@ type creatorState struct {
 	// reports is indexed by node index.
 	reports [network.NodeCount]report
 
-	// Holders.mutex guards the fields below.
+	// holders.mutex guards the fields below.
 
 	// confirmed is the last block that a sibling holds too.
 	confirmed block.ID
@@ -91,59 +79,50 @@ type creatorState struct {
 	changed broadcast.Signal
 }
 
-// NewHolders returns Holders without siblings.
-func NewHolders(options HolderOptions) *Holders {
-	h := &Holders{
-		options: options, durable: options.Store.Durable(),
+func newHolders(options *Options, links *linkSet, isAlone func() bool) *holders {
+	h := &holders{
+		options: options, links: links, isAlone: isAlone, durable: options.Store.Durable(),
 		creators: map[block.MemberID]*creatorState{}, forks: map[block.ID]bool{},
 	}
 	h.requests.requestedAt = map[block.ID]time.Time{}
-	h.admission.Store(&admission{})
 	h.trigger = eventloop.NewTrigger(options.Loop, 0, h.update)
 	return h
 }
 
-// AddSibling adds a link. flush sends the messages in outbox.
-func (h *Holders) AddSibling(link network.Link, outbox wire.Outbox, flush func()) *Sibling {
-	added := &Sibling{link: link, nodeIndex: link.Peer().NodeIndex, outbox: outbox, flush: flush}
+func (h *holders) addSibling(added *Link) {
 	added.queries.isSweepDue = true
-	h.linked[added.nodeIndex] = added
-	h.linkedMask.Or(1 << added.nodeIndex)
 	h.trigger.Fire()
-	return added
 }
 
-// RemoveSibling drops all that the link has reported, since the sibling may return with another disk.
-func (h *Holders) RemoveSibling(removed *Sibling) {
-	h.linked[removed.nodeIndex] = nil
-	h.linkedMask.And(^uint32(1 << removed.nodeIndex))
+// removeSibling drops all that the link has reported, since the sibling may return with another disk.
+func (h *holders) removeSibling(removed *Link) {
+	removed.round = nil
 	for _, creator := range h.creators {
 		creator.reports[removed.nodeIndex] = report{}
 	}
 	h.interrupted.Notify()
 }
 
-// HandleAdmissionChange follows a call of SetExcluded that has changed something.
-func (h *Holders) HandleAdmissionChange() {
+func (h *holders) handleAdmissionChange() {
 	h.update()
-	for sibling := range h.all {
+	for _, sibling := range h.links.siblings {
 		// This node has denied every block while it did not count the sibling.
 		sibling.pushes.sentVersion = 0
-		h.QueueHeads(sibling)
-		sibling.flush()
+		h.queueHeads(sibling)
+		sibling.Flush()
 	}
 	h.interrupted.Notify()
 }
 
-// RunHeartbeat confirms all main heads even without a waiter, so that a node which then loses both siblings can still
+// confirmAllHeads confirms all main heads even without a waiter, so that a node which then loses both siblings can still
 // list all but its newest blocks. It repeats the queries that a sibling has denied.
-func (h *Holders) RunHeartbeat() {
+func (h *holders) confirmAllHeads() {
 	var forkedHeads []block.ID
 	for _, creator := range h.durable.ListForked() {
 		forkedHeads = append(forkedHeads, h.durable.Head(creator))
 	}
 	h.requestBlocks(h.selectUnconfirmed(forkedHeads))
-	for sibling := range h.all {
+	for _, sibling := range h.links.siblings {
 		sibling.queries.isSweepDue = true
 		for _, creator := range h.pending {
 			creator.reports[sibling.nodeIndex].isDenied = false
@@ -157,16 +136,16 @@ func (h *Holders) RunHeartbeat() {
 }
 
 // SelectUnconfirmed returns those of ids that may not be shown yet, and starts their confirmation. The node must hold
-// all of ids durably. It is safe for concurrent use, and neither blocks nor reads the disk.
-func (h *Holders) SelectUnconfirmed(ids []block.ID) []block.ID {
-	if h.options.IsAlone() {
+// all of ids durably. It neither blocks nor reads the disk.
+func (h *holders) SelectUnconfirmed(ids []block.ID) []block.ID {
+	if h.isAlone() {
 		return nil
 	}
 	return h.SelectWithoutSecondHolder(ids)
 }
 
 // SelectWithoutSecondHolder is SelectUnconfirmed, except that no operator can override it.
-func (h *Holders) SelectWithoutSecondHolder(ids []block.ID) []block.ID {
+func (h *holders) SelectWithoutSecondHolder(ids []block.ID) []block.ID {
 	unconfirmed := h.selectUnconfirmed(ids)
 	if len(unconfirmed) > 0 {
 		h.recordDemand()
@@ -175,9 +154,8 @@ func (h *Holders) SelectWithoutSecondHolder(ids []block.ID) []block.ID {
 	return unconfirmed
 }
 
-// GetConfirmedSequence returns the last block of a creator's main branch that is known to have a second holder. It is
-// safe for concurrent use.
-func (h *Holders) GetConfirmedSequence(creator block.MemberID) uint64 {
+// GetConfirmedSequence returns the last block of a creator's main branch that is known to have a second holder.
+func (h *holders) GetConfirmedSequence(creator block.MemberID) uint64 {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if state := h.creators[creator]; state != nil {
@@ -186,7 +164,7 @@ func (h *Holders) GetConfirmedSequence(creator block.MemberID) uint64 {
 	return 0
 }
 
-func (h *Holders) selectUnconfirmed(ids []block.ID) (unconfirmed []block.ID) {
+func (h *holders) selectUnconfirmed(ids []block.ID) (unconfirmed []block.ID) {
 	forked := h.durable.ListForked()
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -199,7 +177,7 @@ func (h *Holders) selectUnconfirmed(ids []block.ID) (unconfirmed []block.ID) {
 }
 
 // isConfirmedLocked takes the result of ListForked after id became durable.
-func (h *Holders) isConfirmedLocked(id block.ID, forked []block.MemberID) bool {
+func (h *holders) isConfirmedLocked(id block.ID, forked []block.MemberID) bool {
 	var head block.ID
 	if creator := h.creators[id.Creator]; creator != nil {
 		head = creator.confirmed
@@ -208,8 +186,8 @@ func (h *Holders) isConfirmedLocked(id block.ID, forked []block.MemberID) bool {
 		h.forks[id]
 }
 
-// AwaitSecondHolder waits until SelectUnconfirmed returns none of ids. It is safe for concurrent use.
-func (h *Holders) AwaitSecondHolder(ctx context.Context, ids []block.ID) error {
+// AwaitSecondHolder waits until SelectUnconfirmed returns none of ids.
+func (h *holders) AwaitSecondHolder(ctx context.Context, ids []block.ID) error {
 	for ids = h.SelectUnconfirmed(ids); len(ids) > 0; {
 		interrupted, changed, count := h.interrupted.GetChannel(), h.getChanged(ids[0].Creator), len(ids)
 		if ids = h.SelectUnconfirmed(ids); len(ids) < count {
@@ -223,7 +201,7 @@ func (h *Holders) AwaitSecondHolder(ctx context.Context, ids []block.ID) error {
 }
 
 // getChanged returns a channel that is closed at the next confirmation of one of a creator's blocks, if not before.
-func (h *Holders) getChanged(creator block.MemberID) <-chan struct{} {
+func (h *holders) getChanged(creator block.MemberID) <-chan struct{} {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if state := h.creators[creator]; state != nil {
@@ -232,19 +210,18 @@ func (h *Holders) getChanged(creator block.MemberID) <-chan struct{} {
 	return h.shared.creatorAdded.GetChannel()
 }
 
-// AreDocumentsConfirmed reports whether a sibling is known to hold the roster updates and proofs in effect. It is safe
-// for concurrent use.
-func (h *Holders) AreDocumentsConfirmed() bool {
-	return h.options.IsAlone() || h.HaveDocumentsSecondHolder()
+// AreDocumentsConfirmed reports whether a sibling is known to hold the roster updates and proofs in effect.
+func (h *holders) AreDocumentsConfirmed() bool {
+	return h.isAlone() || h.haveDocumentsSecondHolder()
 }
 
-// HaveDocumentsSecondHolder is AreDocumentsConfirmed, except that no operator can override it.
-func (h *Holders) HaveDocumentsSecondHolder() bool {
-	return h.documents.Load() == h.options.GetDocuments()
+// haveDocumentsSecondHolder is AreDocumentsConfirmed, except that no operator can override it.
+func (h *holders) haveDocumentsSecondHolder() bool {
+	return h.documents.Load() == h.options.Registry.State()
 }
 
-// AwaitDocumentHolder waits until AreDocumentsConfirmed. It is safe for concurrent use.
-func (h *Holders) AwaitDocumentHolder(ctx context.Context) error {
+// AwaitDocumentHolder waits until AreDocumentsConfirmed.
+func (h *holders) AwaitDocumentHolder(ctx context.Context) error {
 	for interrupted := h.interrupted.GetChannel(); !h.AreDocumentsConfirmed(); interrupted = h.interrupted.GetChannel() {
 		if err := h.awaitChange(ctx, "its roster updates and proofs", interrupted, nil); err != nil {
 			return err
@@ -253,16 +230,16 @@ func (h *Holders) AwaitDocumentHolder(ctx context.Context) error {
 	return nil
 }
 
-// RecordDocuments reports that a sibling which counts holds the documents of state.
-func (h *Holders) RecordDocuments(state *membership.State) {
+// recordDocuments reports that a sibling which counts holds the documents of state.
+func (h *holders) recordDocuments(state *membership.State) {
 	if h.documents.Swap(state) != state {
 		h.interrupted.Notify()
 	}
 }
 
 // awaitChange returns ErrNoSecondHolder when ctx ends, and at once if no sibling that counts is linked.
-func (h *Holders) awaitChange(ctx context.Context, subject string, interrupted, changed <-chan struct{}) error {
-	if !h.HasCountedLink() {
+func (h *holders) awaitChange(ctx context.Context, subject string, interrupted, changed <-chan struct{}) error {
+	if !h.links.hasCountedSibling() {
 		return newNoLinkError(subject)
 	}
 	select {
@@ -279,7 +256,7 @@ func newNoLinkError(subject string) error {
 }
 
 // getCreatorLocked returns the state of creator, which it adds if necessary.
-func (h *Holders) getCreatorLocked(creator block.MemberID) *creatorState {
+func (h *holders) getCreatorLocked(creator block.MemberID) *creatorState {
 	state := h.creators[creator]
 	if state == nil {
 		state = &creatorState{}
@@ -289,7 +266,7 @@ func (h *Holders) getCreatorLocked(creator block.MemberID) *creatorState {
 	return state
 }
 
-// confirm records that a sibling holds id, a durable block of the main branch. The caller holds Holders.mutex.
+// confirm records that a sibling holds id, a durable block of the main branch. The caller holds holders.mutex.
 func (c *creatorState) confirm(id block.ID) {
 	if id.Sequence > c.confirmed.Sequence {
 		c.confirmed = id

@@ -38,22 +38,22 @@ type report struct {
 	isDenied bool
 }
 
-// HandleSync follows each fsync of the store. With isFrameDue, the caller will soon call QueueHeads for each sibling.
-func (h *Holders) HandleSync(isFrameDue bool) {
+// pushHeads follows each fsync. With isFrameDue, queueHeads will soon be called for each sibling.
+func (h *holders) pushHeads(isFrameDue bool) {
 	h.update()
-	for sibling := range h.all {
+	for _, sibling := range h.links.siblings {
 		if !isFrameDue || h.isPushUrgent(sibling) {
-			h.QueueHeads(sibling)
-			sibling.flush()
+			h.queueHeads(sibling)
+			sibling.Flush()
 		}
 	}
 }
 
 // isPushUrgent reports whether the heads for recipient are worth a packet of their own. They are not if the third
 // node has pushed them all, and so probably to both. Of three nodes that sync in turn, the last thus sends none.
-func (h *Holders) isPushUrgent(recipient *Sibling) bool {
-	third := h.findThird(recipient)
-	if third == nil || !h.IsCounted(third.link) {
+func (h *holders) isPushUrgent(recipient *Link) bool {
+	third := h.links.findThird(recipient)
+	if third == nil || !h.links.isCounted(third) {
 		return true
 	}
 	return slices.ContainsFunc(h.ownHeads, func(head block.ID) bool {
@@ -61,20 +61,20 @@ func (h *Holders) isPushUrgent(recipient *Sibling) bool {
 	})
 }
 
-// QueueHeads adds the heads that have become durable since the last call to the sibling's next frame.
-func (h *Holders) QueueHeads(recipient *Sibling) {
+// queueHeads adds the heads that have become durable since the last call to the sibling's next frame.
+func (h *holders) queueHeads(recipient *Link) {
 	state := &recipient.pushes
-	if recipient.link.Version() < protocol.V5 {
+	if recipient.Link.Version() < protocol.V5 {
 		return
 	}
 	heads, version := h.durable.AppendChangedMainHeads(h.pushedHeads[:0], state.sentVersion)
 	h.pushedHeads = heads
-	// IsCounted follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
-	if len(heads) == 0 || !h.IsCounted(recipient.link) {
+	// isCounted follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
+	if len(heads) == 0 || !h.links.isCounted(recipient) {
 		return
 	}
 	now := h.options.Loop.Now()
-	if recipient.outbox.IsFull() && now.Sub(state.sentAt).Abs() < fullLinkPushInterval {
+	if recipient.IsFull() && now.Sub(state.sentAt).Abs() < fullLinkPushInterval {
 		return
 	}
 	state.sentVersion, state.sentAt = version, now
@@ -84,11 +84,11 @@ func (h *Holders) QueueHeads(recipient *Sibling) {
 			message.Forked = append(message.Forked, creator)
 		}
 	}
-	recipient.outbox.Send(&message)
+	recipient.Send(&message)
 }
 
-// HandleHeads takes a sibling's push. An error means that the sibling has broken the protocol.
-func (h *Holders) HandleHeads(sender *Sibling, message *wire.DurableHeads) error {
+// handleHeads takes a sibling's push. An error means that the sibling has broken the protocol.
+func (h *holders) handleHeads(sender *Link, message *wire.DurableHeads) error {
 	if count := len(h.creators); count > wire.MaxMemberCount {
 		return fmt.Errorf("heads of %d creators were pushed, expected at most %d", count, wire.MaxMemberCount)
 	}
@@ -141,10 +141,10 @@ func (r *report) dropEvidenceThrough(sequence uint64) (last block.ID) {
 
 // dropOutdatedEvidence follows a change of the admission, and returns the current one. The sibling may meanwhile have
 // lost its disk and recovered through the third node, while this node still sees the old link.
-func (h *Holders) dropOutdatedEvidence() *admission {
-	if current := h.admission.Load(); current != h.reportAdmission {
+func (h *holders) dropOutdatedEvidence() *admission {
+	if current := h.links.admission.Load(); current != h.reportAdmission {
 		h.reportAdmission = current
-		for sibling := range h.all {
+		for _, sibling := range h.links.siblings {
 			sibling.queries.isSweepDue = true
 			for _, creator := range h.creators {
 				reported := &creator.reports[sibling.nodeIndex]
@@ -156,7 +156,7 @@ func (h *Holders) dropOutdatedEvidence() *admission {
 }
 
 // confirmByEvidence confirms what a sibling's pushed heads prove without a read of the disk.
-func (h *Holders) confirmByEvidence(creator *creatorState, reported *report) {
+func (h *holders) confirmByEvidence(creator *creatorState, reported *report) {
 	reached := reported.dropEvidenceThrough(creator.own.Sequence)
 	if reached.Sequence > creator.confirmed.Sequence && h.isOnMainBranch(creator, reached) {
 		creator.confirm(reached)
@@ -168,14 +168,14 @@ func (h *Holders) confirmByEvidence(creator *creatorState, reported *report) {
 }
 
 // isOnMainBranch is false for a block whose hash is no longer in memory.
-func (h *Holders) isOnMainBranch(creator *creatorState, id block.ID) bool {
+func (h *holders) isOnMainBranch(creator *creatorState, id block.ID) bool {
 	return id == creator.own || id == creator.confirmed || h.options.Store.Committed().IsRecentMainBlock(id)
 }
 
-// NeedsPolling reports that a sibling of protocol.V4, which pushes nothing, may hold an unconfirmed block. The caller
-// then asks for its frontier, and passes the answer to HandlePolledHeads.
-func (h *Holders) NeedsPolling(sibling *Sibling) bool {
-	if sibling.link.Version() >= protocol.V5 || !h.IsCounted(sibling.link) {
+// needsPolling reports that a sibling of protocol.V4, which pushes nothing, may hold an unconfirmed block. The caller
+// then asks for its frontier, and passes the answer to handlePolledHeads.
+func (h *holders) needsPolling(sibling *Link) bool {
+	if sibling.Link.Version() >= protocol.V5 || !h.links.isCounted(sibling) {
 		return false
 	}
 	h.mutex.RLock()
@@ -183,11 +183,11 @@ func (h *Holders) NeedsPolling(sibling *Sibling) bool {
 	return len(h.pending) > 0 || len(h.requests.ids) > 0
 }
 
-// HandlePolledHeads is HandleHeads for a sibling of protocol.V4. It ignores the answers of others.
-func (h *Holders) HandlePolledHeads(sender *Sibling, answer *wire.FrontierAnswer) error {
-	if sender.link.Version() >= protocol.V5 || !answer.CountsReceiver || len(answer.Heads) == 0 {
+// handlePolledHeads is handleHeads for a sibling of protocol.V4. It ignores the answers of others.
+func (h *holders) handlePolledHeads(sender *Link, answer *wire.FrontierAnswer) error {
+	if sender.Link.Version() >= protocol.V5 || !answer.CountsReceiver || len(answer.Heads) == 0 {
 		return nil
 	}
 	sender.queries.isSweepDue = true
-	return h.HandleHeads(sender, &wire.DurableHeads{Heads: answer.Heads, Forked: answer.Forked})
+	return h.handleHeads(sender, &wire.DurableHeads{Heads: answer.Heads, Forked: answer.Forked})
 }

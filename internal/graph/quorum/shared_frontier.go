@@ -64,8 +64,8 @@ type SharedChanges struct {
 }
 
 // GetSharedChanges returns the changes after previous, whose buffer it reuses. With the zero value it returns all
-// heads. It is safe for concurrent use, and its cost follows the changed creators.
-func (h *Holders) GetSharedChanges(previous SharedChanges) SharedChanges {
+// heads. Its cost follows the changed creators.
+func (h *holders) GetSharedChanges(previous SharedChanges) SharedChanges {
 	h.recordDemand()
 	changes := SharedChanges{Heads: previous.Heads[:0], Changed: h.shared.changed.GetChannel()}
 	h.mutex.RLock()
@@ -85,15 +85,15 @@ func (h *Holders) GetSharedChanges(previous SharedChanges) SharedChanges {
 }
 
 // CheckSharing returns ErrNoSecondHolder if the node holds blocks beyond the shared frontier, and that cannot grow or
-// has not for MaxStaleness. It is safe for concurrent use.
-func (h *Holders) CheckSharing() error {
+// has not for MaxStaleness.
+func (h *holders) CheckSharing() error {
 	h.mutex.RLock()
 	stalledAt := h.shared.stalledAt
 	h.mutex.RUnlock()
 	switch {
-	case stalledAt.IsZero() || h.options.IsAlone():
+	case stalledAt.IsZero() || h.isAlone():
 		return nil
-	case !h.HasCountedLink():
+	case !h.links.hasCountedSibling():
 		return newNoLinkError("its newest blocks")
 	case h.options.Loop.Now().Sub(stalledAt) > MaxStaleness:
 		return fmt.Errorf("%w, and none has confirmed a block for %v", ErrNoSecondHolder, MaxStaleness)
@@ -102,7 +102,7 @@ func (h *Holders) CheckSharing() error {
 	}
 }
 
-func (h *Holders) recordDemand() {
+func (h *holders) recordDemand() {
 	now := h.options.Loop.Now()
 	if !isRecentDemand(h.demandedAt.Swap(now.UnixNano()), now) {
 		h.trigger.Fire()
@@ -113,26 +113,26 @@ func isRecentDemand(demandedAt int64, now time.Time) bool {
 	return now.Sub(time.Unix(0, demandedAt)).Abs() < demandDuration
 }
 
-func (h *Holders) update() {
+func (h *holders) update() {
 	h.updateWithDemand(isRecentDemand(h.demandedAt.Load(), h.options.Loop.Now()))
 }
 
 // updateWithDemand confirms and shares what the node's and the siblings' heads allow. With isDemanded it starts a
 // round for the rest.
-func (h *Holders) updateWithDemand(isDemanded bool) {
+func (h *holders) updateWithDemand(isDemanded bool) {
 	h.mutex.Lock()
 	version := h.shared.version
 	h.readOwnHeadsLocked()
 	// The admission follows the own heads, so that a later partner finds each confirmed block in this node's frontier.
 	current := h.dropOutdatedEvidence()
-	for sibling := range h.all {
-		if current.counts(sibling.link) {
+	for _, sibling := range h.links.siblings {
+		if current.counts(sibling) {
 			h.intersectLocked(sibling, isDemanded)
 		} else {
 			sibling.round = nil
 		}
 	}
-	if h.options.IsAlone() {
+	if h.isAlone() {
 		for _, creator := range h.pending {
 			h.shareLocked(creatorHead{creator, creator.own})
 		}
@@ -142,12 +142,12 @@ func (h *Holders) updateWithDemand(isDemanded bool) {
 	if h.shared.version != version {
 		h.shared.changed.Notify()
 	}
-	for sibling := range h.all {
+	for _, sibling := range h.links.siblings {
 		h.sendQueries(sibling)
 	}
 }
 
-func (h *Holders) readOwnHeadsLocked() {
+func (h *holders) readOwnHeadsLocked() {
 	// ownHeads keeps the last change for isPushUrgent, unless there is a new one.
 	heads, version := h.durable.AppendChangedMainHeads(h.ownHeads[:0], h.ownVersion)
 	if version == h.ownVersion {
@@ -175,7 +175,7 @@ func (h *Holders) readOwnHeadsLocked() {
 	}
 }
 
-func (h *Holders) prunePendingLocked(hasGrown bool) {
+func (h *holders) prunePendingLocked(hasGrown bool) {
 	h.pending = slices.DeleteFunc(h.pending, func(creator *creatorState) bool {
 		creator.isPending = creator.getSettledSequence() < creator.own.Sequence
 		return !creator.isPending
@@ -192,7 +192,7 @@ func (c *creatorState) getSettledSequence() uint64 {
 }
 
 // intersectLocked shares the blocks that both the node and sibling hold, or starts a round for them.
-func (h *Holders) intersectLocked(sibling *Sibling, isDemanded bool) {
+func (h *holders) intersectLocked(sibling *Link, isDemanded bool) {
 	heads, isConfirmed := h.intersection[:0], true
 	for _, creator := range h.pending {
 		reported := &creator.reports[sibling.nodeIndex]
@@ -220,7 +220,7 @@ func (h *Holders) intersectLocked(sibling *Sibling, isDemanded bool) {
 }
 
 // startRound first looks up the heads of a sibling that lags. They can be on the disk, or on another branch.
-func (h *Holders) startRound(sibling *Sibling, heads []creatorHead) {
+func (h *holders) startRound(sibling *Link, heads []creatorHead) {
 	started := &round{heads: heads, receivedCount: sibling.pushes.receivedCount}
 	sibling.round = started
 	var unknown []block.ID
@@ -239,7 +239,7 @@ func (h *Holders) startRound(sibling *Sibling, heads []creatorHead) {
 			isMissing[unknown[index]] = !isHeld
 		}
 	}, func() {
-		if sibling.round != started || !h.isLinked(sibling) {
+		if sibling.round != started {
 			return
 		}
 		h.mutex.Lock()
@@ -255,7 +255,7 @@ func (head creatorHead) isUnconfirmed() bool {
 }
 
 // finishRoundLocked shares the round's heads once each is confirmed, by a push or an answer, or denied.
-func (h *Holders) finishRoundLocked(sibling *Sibling) (isFinished bool) {
+func (h *holders) finishRoundLocked(sibling *Link) (isFinished bool) {
 	open := sibling.round
 	if open.phase == roundLookingUp ||
 		open.phase != roundAnswered && slices.ContainsFunc(open.heads, creatorHead.isUnconfirmed) {
@@ -268,8 +268,8 @@ func (h *Holders) finishRoundLocked(sibling *Sibling) (isFinished bool) {
 }
 
 // dropDeniedHeads removes heads from the round, and leaves their creators out until the sibling pushes them again. So
-// a creator that has given the two nodes different branches delays no other. The caller holds Holders.mutex.
-func (s *Sibling) dropDeniedHeads(isDenied func(creatorHead) bool) {
+// a creator that has given the two nodes different branches delays no other. The caller holds holders.mutex.
+func (s *Link) dropDeniedHeads(isDenied func(creatorHead) bool) {
 	s.round.heads = slices.DeleteFunc(s.round.heads, func(head creatorHead) bool {
 		if !isDenied(head) {
 			return false
@@ -281,7 +281,7 @@ func (s *Sibling) dropDeniedHeads(isDenied func(creatorHead) bool) {
 	})
 }
 
-func (h *Holders) shareLocked(heads ...creatorHead) {
+func (h *holders) shareLocked(heads ...creatorHead) {
 	for _, head := range heads {
 		creator := head.creator
 		if head.id.Sequence <= creator.shared.Sequence {

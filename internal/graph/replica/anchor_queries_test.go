@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -21,7 +22,7 @@ func TestAnchorIsAbsentOnlyIfBothSiblingsSaySo(t *testing.T) {
 		t.Helper()
 		var results []bool
 		m.getNode(0, 0).AskSiblings([]wire.Anchor{anchor}, func(isAbsent bool) { results = append(results, isAbsent) })
-		if m.RunFor(2 * anchorQueryTimeout); len(results) != 1 || results[0] != expected {
+		if m.RunFor(2 * quorum.AnchorQueryTimeout); len(results) != 1 || results[0] != expected {
 			t.Errorf("results for %+v are %v, expected one that is %v", anchor, results, expected)
 		}
 	}

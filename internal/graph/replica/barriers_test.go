@@ -170,7 +170,7 @@ func TestRecoveringSiblingPassesNoFrontierBarrier(t *testing.T) {
 	m.cutOff(stale, wiped)
 	m.start(wiped)
 	m.RunFor(10 * time.Second)
-	if stale.links.siblingMask.Load() == 0 || m.tryFrontierBarrier(stale, selectAllCreators) {
+	if !stale.OwnsNodeIndex() || m.tryFrontierBarrier(stale, selectAllCreators) {
 		t.Fatal("expected a link to the wiped sibling, whose frontier does not count")
 	}
 }

@@ -33,7 +33,7 @@ type connection struct {
 	neighbor *routing.Neighbor
 	source   *catchup.Source
 	exchange *membership.Exchange
-	sibling  *quorum.Sibling // nil for a peer
+	quorum   *quorum.Link
 
 	unread            []byte // the rest of a received frame
 	frameBytes        int    // of that whole frame
@@ -41,10 +41,6 @@ type connection struct {
 	blockedFlushCount int
 	isClosed          bool
 	isPolled          bool
-
-	holderQueries    []*wire.HolderQuery // unanswered; the first is being looked up
-	isReadingAnchors bool
-	frontiers        frontierLink
 
 	pace        paceLink
 	tickNumber  uint64 // of the neighbor's last Tick
@@ -57,8 +53,6 @@ type connection struct {
 	hasReceivedState bool
 	// isReportValid is set once the documents that preceded the neighbor's recovered State are in effect.
 	isReportValid     bool
-	probe             probe
-	isProbed          bool // the neighbor awaits a Report
 	sentBalances      sentBalances
 	sentState         *wire.State
 	nextAdvertisement time.Time

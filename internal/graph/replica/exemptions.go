@@ -64,7 +64,7 @@ func (r *Replica) findExemptBlocks(candidates []ancestry.Candidate, done func(ar
 		return
 	}
 	r.options.Loop.PostAfter(exemptionTimeout, finish)
-	r.holders.askPeers(ids, func(peer block.MemberID, areDurable []bool) {
+	r.quorum.AskPeersNow(ids, func(peer block.MemberID, areDurable []bool) {
 		for index := range votes {
 			if vote := &votes[index]; !slices.Contains(vote.excluded, peer) {
 				vote.awaitedCount--

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-const stalenessLimit = MaxStaleness + 100*time.Millisecond
+const stalenessLimit = quorum.MaxStaleness + 100*time.Millisecond
 
 func (m *mesh) expectAlwaysCurrent(duration time.Duration, n *node) {
 	m.Helper()
@@ -20,7 +21,7 @@ func (m *mesh) expectAlwaysCurrent(duration time.Duration, n *node) {
 
 func (m *mesh) expectStale(n *node) {
 	m.Helper()
-	if err := n.CheckCurrent(); !errors.Is(err, ErrStale) {
+	if err := n.CheckCurrent(); !errors.Is(err, quorum.ErrStale) {
 		m.Fatalf("CheckCurrent of %s returned %v, expected ErrStale", n.peer, err)
 	}
 }
@@ -146,7 +147,7 @@ func TestSurveyNeedsBothSiblingsAndThePeers(t *testing.T) {
 			m := newMesh(t, 5, 2)
 			m.configurePeers()
 			m.RunFor(5 * time.Second)
-			if !m.RunUntil(MaxStaleness, m.getNode(0, 0).StartSurvey()) {
+			if !m.RunUntil(quorum.MaxStaleness, m.getNode(0, 0).StartSurvey()) {
 				t.Fatal("the survey of a healthy, idle network is incomplete")
 			}
 			startFault(m)

@@ -71,8 +71,8 @@ func (r *Replica) ConfirmLinks(round uint64) {
 // A barred member's can be that of a stolen key.
 func (r *Replica) hasUnspreadOwnBlocks() bool {
 	self := r.options.Self.Member
-	spreadSequence := max(r.ownHolders.sequence.Load(), r.holdings.GetSequenceAtAnyPeer(self))
-	return r.view.Head(self).Sequence > spreadSequence && r.recovery.overriddenAt.IsZero() && !r.IsBarred(self)
+	spreadSequence := max(r.quorum.GetSequenceHeldByPeer(), r.holdings.GetSequenceAtAnyPeer(self))
+	return r.view.Head(self).Sequence > spreadSequence && !r.quorum.IsOverridden() && !r.IsBarred(self)
 }
 
 func (r *Replica) openUnblockedLinks() {

@@ -71,11 +71,11 @@ func (h *holdings) HaveMostPeersReported() bool {
 }
 
 // updateReplicatedOwnSequence takes the organization's durable head at this node.
-func (h *holdings) updateReplicatedOwnSequence(head block.ID, atPeers *ownHolders) {
+func (h *holdings) updateReplicatedOwnSequence(head block.ID, sequenceHeldByPeer uint64) {
 	atSiblings := h.getSequenceAt(network.NodeCount-1, head.Creator, true)
 	replicated := min(head.Sequence, atSiblings)
 	if h.countPeersExcept() > 0 {
-		replicated = min(replicated, atPeers.sequence.Load())
+		replicated = min(replicated, sequenceHeldByPeer)
 	}
 	h.replicatedOwnSequence.Store(max(h.replicatedOwnSequence.Load(), replicated))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -22,8 +21,6 @@ type linkSet struct {
 	closedAt map[network.Peer]time.Time
 	// violationCount counts the links that reject has closed.
 	violationCount uint64
-	// siblingMask has a bit for the node index of each linked sibling. It may be read off the loop.
-	siblingMask atomic.Uint32
 }
 
 func newLinkSet(logger *slog.Logger, budget *timebudget.Budget) *linkSet {
@@ -33,9 +30,6 @@ func newLinkSet(logger *slog.Logger, budget *timebudget.Budget) *linkSet {
 func (s *linkSet) add(opened *connection) {
 	s.open = append(s.open, opened)
 	delete(s.closedAt, opened.link.Peer())
-	if opened.neighbor.IsSibling() {
-		s.siblingMask.Or(1 << opened.link.Peer().NodeIndex)
-	}
 }
 
 func (s *linkSet) remove(link network.Link, now time.Time) *connection {
@@ -44,9 +38,6 @@ func (s *linkSet) remove(link network.Link, now time.Time) *connection {
 	closed.isClosed, closed.unread = true, nil
 	s.open = slices.Delete(s.open, index, index+1)
 	s.closedAt[link.Peer()] = now
-	if closed.neighbor.IsSibling() {
-		s.siblingMask.And(^uint32(1 << link.Peer().NodeIndex))
-	}
 	return closed
 }
 
@@ -72,10 +63,6 @@ func (s *linkSet) hasRecentlyClosedLink(now time.Time) bool {
 		}
 	}
 	return false
-}
-
-func (s *linkSet) hasPeer() bool {
-	return slices.ContainsFunc(s.open, func(open *connection) bool { return !open.neighbor.IsSibling() })
 }
 
 // reject closes the link of a neighbor that has sent what no honest node sends.

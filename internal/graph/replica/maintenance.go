@@ -15,7 +15,7 @@ func (r *Replica) createMaintainer() {
 		GetMeshRate:   r.table.GetMeshRate,
 		IsOverloaded:  r.IsOverloaded,
 		IsLowOnSpace:  r.isLowOnSpace,
-		OwnsNodeIndex: func() bool { return r.secondHolders.HasCountedLink() || r.recovery.isAlone.Load() },
+		OwnsNodeIndex: r.OwnsNodeIndex,
 		// Pending ranges may point into what was restored.
 		OnRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
 		OnFailure:  r.fail,

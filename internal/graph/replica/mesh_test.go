@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -37,7 +38,7 @@ type node struct {
 	disk   *simdisk.Disk
 	loop   *scheduler.Loop
 	store  *blockstore.Store
-	memory Memory
+	memory quorum.Memory
 	// version, unless it is 0, is the highest that the node offers on a new link.
 	version protocol.Version
 	// editStore, unless it is nil, changes the options of the store.

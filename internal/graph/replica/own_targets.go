@@ -39,7 +39,7 @@ func (r *Replica) fetchTargets(own []block.Range) {
 	// A peer is fetched from if it holds a block that no earlier answer has offered. The offer of a block's own
 	// creator excludes no other peer, since its ranges get no sponsor.
 	isOffered := make([]bool, len(missing))
-	r.holders.askPeers(missing, func(peer block.MemberID, areDurable []bool) {
+	r.quorum.AskPeersNow(missing, func(peer block.MemberID, areDurable []bool) {
 		union, hasNewBlock := slices.Clone(isOffered), false
 		for i, isDurable := range areDurable {
 			hasNewBlock = hasNewBlock || isDurable && !isOffered[i]

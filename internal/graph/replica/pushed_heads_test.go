@@ -178,7 +178,7 @@ func TestHeadsPushedBeforeAPromiseConfirmNoLaterBlock(t *testing.T) {
 	if m.tryShow(bound, signed.LastID()) || m.tryShow(third, signed.LastID()) || bound.CheckSharing() != nil {
 		t.Error("expected both nodes to wait for the partner")
 	}
-	m.RunFor(MaxStaleness)
+	m.RunFor(quorum.MaxStaleness)
 	if bound.CheckSharing() == nil {
 		t.Error("the node would keep a frontier watch silent for ever")
 	}

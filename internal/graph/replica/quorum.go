@@ -1,28 +1,33 @@
 package replica
 
-import (
-	"github.com/salvora/blocklace/internal/base/protocol"
-	"github.com/salvora/blocklace/internal/link/network"
-)
+import "github.com/salvora/blocklace/internal/graph/quorum"
 
-// SetExcludedSiblings is quorum.Siblings.SetExcluded.
-func (r *Replica) SetExcludedSiblings(mask uint32, processIDs [network.NodeCount]uint64) {
-	if r.secondHolders.SetExcluded(mask, processIDs) {
-		r.post(func() {
-			r.secondHolders.HandleAdmissionChange()
-			siblings, _ := r.links.partition()
-			r.frontiers.retryNow(siblings...)
-		})
-	}
+func (r *Replica) createQuorum() {
+	r.quorum = quorum.NewTracker(quorum.Options{
+		Loop: r.options.Loop, Store: r.options.Store, Registry: r.registry, Table: r.table, Self: r.options.Self,
+		Logger: r.options.Logger, Memory: r.options.Memory, Post: r.post, IsLowOnSpace: r.isLowOnSpace,
+	})
+	r.Barriers = r.quorum
+}
+
+// GetMemory returns Options.Memory of the process's next replica. The loop must have stopped.
+func (r *Replica) GetMemory() quorum.Memory { return r.quorum.GetMemory() }
+
+func (r *Replica) addQuorumLink(opened *connection) {
+	opened.quorum = r.quorum.AddLink(quorum.LinkOptions{
+		Link: opened.link, Outbox: quorumOutbox{opened}, Neighbor: opened.neighbor, Exchange: opened.exchange,
+		State: &opened.source.State,
+	})
 }
 
 // handleSync follows each fsync of the store.
 func (r *Replica) handleSync() {
 	r.hasChanged = true
-	r.secondHolders.HandleSync(r.ticker.isContinuous)
-	for _, open := range r.links.open {
-		if open.sibling != nil && open.link.Version() < protocol.V5 {
-			r.frontiers.retryNow(open)
-		}
-	}
+	r.quorum.HandleSync(r.ticker.isContinuous)
 }
+
+// quorumOutbox implements quorum.Outbox.
+type quorumOutbox struct{ *connection }
+
+func (o quorumOutbox) Flush()         { o.flush() }
+func (o quorumOutbox) IsClosed() bool { return o.isClosed }

@@ -71,7 +71,7 @@ type Options struct {
 	// Stages may be nil.
 	Stages *stagetrace.Recorder
 	// Memory is the result of GetMemory of the process's previous replica.
-	Memory Memory
+	Memory quorum.Memory
 	// OnFailure runs once, on the loop, after a storage error. The replica does nothing afterwards.
 	OnFailure func(error)
 	// OnMembershipChange runs on the loop when the roster or the evidence has changed.
@@ -91,15 +91,13 @@ type Replica struct {
 	isPauseRequested atomic.Bool
 	ticker           ticker
 	pacing           pacing
-	rollbackGuard    rollbackGuard
 	heldLinks        heldLinks
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry   *membership.Registry
 	quotas     *quota.Ledger
 	holdings   *holdings
-	holders    *holderQueries
-	anchors    *anchorQueries
+	quorum     *quorum.Tracker
 	hashes     *hashFetcher
 	table      *routing.Table
 	gate       *causal.Gate
@@ -110,17 +108,10 @@ type Replica struct {
 	server     *catchup.Server
 	syncer     *syncer
 	maintainer *maintenance.Maintainer
-	freshness  *freshnessTracker
-	recovery   *recovery
 	ownChain   *ownChainReports
-	ownHolders *ownHolders
 	barred     barredMembers
 	stall      stallState
 	counters   Counters
-
-	frontiers      *siblingFrontiers
-	secondHolders  *quorum.Holders
-	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests
 
@@ -194,21 +185,7 @@ func (r *Replica) createComponents() {
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
 		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
-	r.recovery = newRecovery(&r.options)
-	r.secondHolders = quorum.NewHolders(quorum.HolderOptions{
-		Loop: loop, Store: store, GetDocuments: r.registry.State, IsAlone: r.recovery.isAlone.Load,
-	})
-	r.Barriers = r.secondHolders
-	r.frontiers = &siblingFrontiers{
-		loop: loop, durable: store.Durable(), registry: r.registry, holders: r.secondHolders, recovery: r.recovery,
-	}
-	r.holders = &holderQueries{
-		loop: loop, durable: store.Durable(), links: r.links, secondHolders: r.secondHolders,
-		open: map[uint64]*holderQuery{},
-	}
-	r.ownHolders = &ownHolders{self: r.options.Self.Member, queries: r.holders}
-	r.frontiers.ownHolders = r.ownHolders
-	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
+	r.createQuorum()
 	r.syncer = &syncer{
 		loop: loop, store: store, stages: r.options.Stages, onSync: r.handleSync, onFailure: r.fail,
 	}
@@ -217,7 +194,6 @@ func (r *Replica) createComponents() {
 		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),
 	}
 	r.createMaintainer()
-	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }
 
@@ -259,9 +235,7 @@ func (r *Replica) openLink(link network.Link) {
 	if !opened.neighbor.IsSibling() {
 		opened.pendingSequence = r.gate.Tail(link.Peer().Member).Sequence
 	}
-	if opened.neighbor.IsSibling() {
-		opened.sibling = r.secondHolders.AddSibling(link, opened, opened.flush)
-	}
+	r.addQuorumLink(opened)
 	r.links.add(opened)
 	r.links.closeBarred(r.registry.State())
 }
@@ -273,9 +247,7 @@ func (r *Replica) HandleClose(link network.Link) {
 			return
 		}
 		closed := r.links.remove(link, r.options.Loop.Now())
-		if closed.sibling != nil {
-			r.secondHolders.RemoveSibling(closed.sibling)
-		}
+		r.quorum.RemoveLink(closed.quorum)
 		r.server.RemoveLink(link)
 		r.fetcher.RemoveSource(closed.source)
 		r.table.RemoveNeighbor(closed.neighbor, r.options.Loop.Now())

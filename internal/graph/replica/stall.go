@@ -43,7 +43,7 @@ type stallState struct {
 func (r *Replica) updateStall(now time.Time) {
 	state := &r.stall
 	var exposedCount, committedCount uint64
-	for creator, head := range r.freshness.heads {
+	for creator, head := range r.quorum.GetDurableSequences() {
 		if r.table.CreatorID(creator) != r.options.Self.Member {
 			exposedCount += head
 			committedCount += r.table.Committed(creator)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"maps"
 	"time"
 
@@ -109,12 +108,12 @@ func (r *Replica) publishStatus(now time.Time) {
 	status := &Status{
 		ClosedLinks:       maps.Clone(r.links.closedAt),
 		StartedAt:         r.startedAt,
-		PeersLostAt:       r.freshness.peersLostAt,
+		PeersLostAt:       r.quorum.GetPeersLostAt(),
 		Stall:             r.stall.current,
 		PendingBytes:      r.gate.PendingBytes(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
 		WithheldHeadCount: r.tips.countWithheldHeads(),
-		WaitingFor:        cmp.Or(r.recovery.waitingFor, r.rollbackGuard.waitingFor),
+		WaitingFor:        r.quorum.DescribeWait(),
 		Counters:          r.collectCounters(),
 		takenAt:           now,
 		peerReports:       r.ownChain.collectReports(r.links.open),

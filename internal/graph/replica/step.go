@@ -112,8 +112,7 @@ func (r *Replica) runHeartbeat() {
 	r.forks.repeatDeferredComparisons()
 	r.maintainer.RunHeartbeat()
 	r.hashes.retryOverdue()
-	r.ownHolders.askPeers()
-	r.secondHolders.RunHeartbeat()
+	r.quorum.RunHeartbeat()
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()
 	}
@@ -127,17 +126,11 @@ func (r *Replica) runMaintenance(now time.Time) {
 		r.ingester.reviewPending(now)
 	}
 	r.quotas.Advance(now, r.IsRecovered())
-	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member), r.ownHolders)
-	r.freshness.update(r.registry.IsDurable(), r.countExpectedPeers(), now)
-	r.updateRecovery()
-	r.updateOverride()
+	ownHead := r.options.Store.Durable().Head(r.options.Self.Member)
+	r.holdings.updateReplicatedOwnSequence(ownHead, r.quorum.GetSequenceHeldByPeer())
+	r.quorum.Update(r.countExpectedPeers(), now)
 	r.openUnblockedLinks()
-	r.updateRollbackGuard()
-	for _, target := range r.partnerTargets {
-		r.updateTarget(target)
-	}
-	r.updateThirdTargets()
-	isLagging := r.freshness.isLagging(now)
+	isLagging := r.quorum.IsLagging(now)
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
 	fetches := r.fetcher.DescribeFetches()
 	r.table.SetFetches(fetches)
@@ -218,19 +211,6 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		return sender.neighbor.Handle(message, now)
 	case *wire.Pace:
 		sender.pace.received = *message
-	case *wire.Probe:
-		sender.isProbed = true
-	case *wire.Report:
-		r.freshness.handleReport(sender, message, now)
-	case *wire.FrontierQuery:
-		r.frontiers.handleQuery(sender, message)
-	case *wire.FrontierAnswer:
-		return r.frontiers.handleAnswer(sender, message)
-	case *wire.DurableHeads:
-		if sender.sibling == nil {
-			return errors.New("another organization has sent DurableHeads")
-		}
-		return r.secondHolders.HandleHeads(sender.sibling, message)
 	case *wire.Balances:
 		r.handleBalances(sender, message)
 	case *wire.Heads:
@@ -238,7 +218,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.Conflict:
 		return r.forks.handleConflict(sender, message.Attestation)
 	case *wire.DocumentOffer, *wire.DocumentRequest, *wire.Document:
-		sender.probe.hasSeenDocuments = true
+		sender.quorum.RecordDocumentMessage()
 		return sender.exchange.Handle(message)
 	case *wire.FetchRequest:
 		if !message.IsMainOnly && !sender.neighbor.IsSibling() {
@@ -259,23 +239,15 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.server.HandleAncestorRequest(sender.link, message)
 	case *wire.AncestorReply:
 		return r.fetcher.HandleAncestorReply(sender.source, message, now)
-	case *wire.AnchorQuery:
-		r.anchors.handleQuery(sender, message)
-	case *wire.AnchorAnswer:
-		r.anchors.handleAnswer(sender, message)
-	case *wire.HolderQuery:
-		r.holders.handleQuery(sender, message)
-	case *wire.HolderAnswer:
-		if sender.neighbor.IsSibling() {
-			return r.secondHolders.HandleAnswer(sender.sibling, message)
-		}
-		r.holders.handleAnswer(sender, message)
 	case *wire.RestoreRequest:
 		r.maintainer.ServeRestore(maintenanceNeighbor{r, sender}, message)
 	case *wire.RestoreReply:
 		r.maintainer.HandleRestoreReply(maintenanceNeighbor{r, sender}, message)
 		r.hashes.handleReply(sender, message)
 	default:
+		if isHandled, err := r.quorum.HandleMessage(sender.quorum, message, now); isHandled {
+			return err
+		}
 		return sender.neighbor.Handle(message, now)
 	}
 	return nil
@@ -286,10 +258,7 @@ func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bo
 	neighbor := recipient.neighbor
 	hasUnsentDocuments := recipient.exchange.Flush()
 	r.sendBalances(recipient, now)
-	if neighbor.IsSibling() {
-		r.secondHolders.QueueHeads(recipient.sibling)
-		r.frontiers.queueMessages(recipient)
-	}
+	r.quorum.QueueMessages(recipient.quorum)
 	if neighbor.HasAnnounced() {
 		r.advertise(recipient, hasUnsentDocuments, now)
 	}
@@ -309,7 +278,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 	}
 	hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
 	// A busy link's next advertisement is soon enough for a Report.
-	isReportDue := recipient.isProbed && !recipient.isAdvertising && !recipient.link.IsStandby()
+	isReportDue := recipient.quorum.IsProbed() && !recipient.isAdvertising && !recipient.link.IsStandby()
 	if !hasStateChanged && !isReportDue && now.Before(recipient.nextAdvertisement) {
 		return
 	}
@@ -331,11 +300,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 		recipient.sentState = new(state)
 		recipient.Send(recipient.sentState)
 	}
-	if recipient.isProbed && !hasUnsentDocuments {
-		recipient.isProbed = false
-		recipient.Send(r.freshness.buildReport(recipient, now))
-	}
-	r.freshness.sendProbe(recipient, now)
+	r.quorum.QueueProbes(recipient.quorum, recipient.sentState, hasUnsentDocuments, now)
 }
 
 // routingStore adapts a view to routing.Store.

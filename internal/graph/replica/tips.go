@@ -148,7 +148,7 @@ func (s *tipSelector) advance(
 func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
 	now := r.options.Loop.Now()
 	tips := r.tips.selectBarredHeads(limit, now)
-	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, r.secondHolders.GetConfirmedSequence, now) {
+	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, r.GetConfirmedSequence, now) {
 		var err error
 		if tip.Hash, err = r.options.Store.Durable().WithArchiveBudget().HashAt(tip.Creator, tip.Sequence); err == nil {
 			tips = append(tips, tip)

@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -68,7 +69,7 @@ type Options struct {
 	RedundantEntry bool
 	Stages         *stagetrace.Recorder
 	// GraphMemory, like Process, is shared by the successive Cores of one process. It may be nil.
-	GraphMemory *replica.Memory
+	GraphMemory *quorum.Memory
 
 	Process         *cluster.Process
 	SequencerRandom io.Reader
@@ -89,7 +90,7 @@ type Core struct {
 	Finalized *protocol.Finalized
 
 	keyring     sequencer.Keyring
-	graphMemory *replica.Memory
+	graphMemory *quorum.Memory
 	votes       *voter
 }
 
@@ -97,7 +98,7 @@ type Core struct {
 // After an error, the caller must still stop the loops and then close the
 // returned Core, which holds the components that did open.
 func Open(options Options) (*Core, error) {
-	options.GraphMemory = cmp.Or(options.GraphMemory, &replica.Memory{})
+	options.GraphMemory = cmp.Or(options.GraphMemory, &quorum.Memory{})
 	c := &Core{keyring: options.Keyring, graphMemory: options.GraphMemory, Finalized: &protocol.Finalized{}}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	marks := datadir.Marks{FS: options.FS, Path: options.Directory}
@@ -105,7 +106,7 @@ func Open(options Options) (*Core, error) {
 	if err != nil {
 		return c, err
 	} else if isDiscarded {
-		*options.GraphMemory = replica.Memory{}
+		*options.GraphMemory = quorum.Memory{}
 		logger.Error("the data directory was not of the siblings' cluster, so the node recovers as an empty one",
 			"has_discarded_data", marks.HasDiscardedData())
 	}

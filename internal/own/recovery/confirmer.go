@@ -23,6 +23,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -142,8 +143,8 @@ func New(options Options) *Confirmer {
 	c.marks = markState{options.IsRestored, options.IsBootstrap, options.Marks.IsRestoreSuspended()}
 	c.state = c.getUnconfirmedState()
 	c.adopter = &adopter{Options: &options, onDone: c.confirmChain, onConflict: c.RaiseAlarm}
-	c.recovered.reportedSequence = replica.UnknownOwnSequence
-	options.Graph.SetRecoveredOwnSequence(replica.UnknownOwnSequence)
+	c.recovered.reportedSequence = quorum.UnknownOwnSequence
+	options.Graph.SetRecoveredOwnSequence(quorum.UnknownOwnSequence)
 	return c
 }
 

@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/salvora/blocklace/internal/graph/replica"
+import "github.com/salvora/blocklace/internal/graph/quorum"
 
 // recoveredLog is the part of the log from which an earlier process can have published blocks.
 type recoveredLog struct {
@@ -24,7 +24,7 @@ func (c *Confirmer) reportRecoveredSequence() {
 		chain.AppliedIndex() >= min(recovered.lastIndex, chain.Log().Last().Index) {
 		recovered.isApplied, recovered.sequence = true, chain.Head().Sequence
 	}
-	sequence := uint64(replica.UnknownOwnSequence)
+	sequence := uint64(quorum.UnknownOwnSequence)
 	switch {
 	case c.IsBarred():
 		sequence = 0 // Nothing more is published or fetched.

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -256,9 +257,9 @@ func (n *node) IsBarred(member block.MemberID) bool {
 		n.cluster.areOthersBarred && member != n.peer.Member
 }
 
-func (n *node) IsOwnChainRecovered() bool                        { return !n.isGraphRecovering }
-func (n *node) IsRecovered() bool                                { return true }
-func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
+func (n *node) IsOwnChainRecovered() bool                       { return !n.isGraphRecovering }
+func (n *node) IsRecovered() bool                               { return true }
+func (n *node) AskPeers([]block.ID, quorum.HolderAnswerHandler) {}
 
 func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return quota.NoReferenceLimit()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 )
 
 func TestLeadershipDoesNotCircleWhenLeadingMakesANodeLag(t *testing.T) {
@@ -27,7 +27,7 @@ func TestLeadershipDoesNotCircleWhenLeadingMakesANodeLag(t *testing.T) {
 func TestLeadershipMovesToTheOnlyNodeThatCanPublishAndWitness(t *testing.T) {
 	for name, impair := range map[string]func(*node){
 		"full disk":      func(n *node) { n.SetLowOnSpace(true) },
-		"stale graph":    func(n *node) { n.staleness = replica.ErrStale },
+		"stale graph":    func(n *node) { n.staleness = quorum.ErrStale },
 		"no signing key": func(n *node) { n.keyring.SetKeys() },
 	} {
 		t.Run(name, func(t *testing.T) {

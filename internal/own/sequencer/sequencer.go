@@ -28,8 +28,8 @@ import (
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/quota"
-	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -63,7 +63,7 @@ type Graph interface {
 	GetReferenceLimit(member block.MemberID) quota.ReferenceLimit
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
-	AskPeers(ids []block.ID, handleAnswer replica.HolderAnswerHandler)
+	AskPeers(ids []block.ID, handleAnswer quorum.HolderAnswerHandler)
 	Publish(signed block.Range)
 	FetchTargets(own []block.Range)
 	// SelectTips returns blocks that are durable on two nodes.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -12,7 +12,7 @@ import (
 func (n *Node) checkNegativeAnswers(creator *Organization) {
 	s := n.simulation
 	record := creator.appendAndWait(1)[0]
-	s.Clock.RunFor(replica.MaxStaleness + time.Second)
+	s.Clock.RunFor(quorum.MaxStaleness + time.Second)
 	for range 100 {
 		if n.IsExposing(record.ID) || !n.listSiblings()[0].IsExposing(record.ID) {
 			s.failf("expected block %s at the siblings of %v only", record.ID, n)

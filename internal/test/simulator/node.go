@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/core"
@@ -41,7 +42,7 @@ type Node struct {
 
 	// clusterProcess outlives a reopening of the core, and is nil after a kill or a power loss.
 	clusterProcess *cluster.Process
-	graphMemory    replica.Memory
+	graphMemory    quorum.Memory
 	space          diskspace.Budget
 	// generation is that of the machine's mesh certificate.
 	generation uint64
@@ -104,7 +105,7 @@ func (n *Node) Start() {
 	if n.clusterProcess == nil {
 		n.clusterProcess = &cluster.Process{OnSuperseded: n.checkSuperseded}
 		n.clusterProcess.Generation.Store(n.generation)
-		n.graphMemory = replica.Memory{}
+		n.graphMemory = quorum.Memory{}
 	}
 	started := &process{verifier: countingVerifier{inner: s.verifier}}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)

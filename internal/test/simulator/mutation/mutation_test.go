@@ -139,7 +139,7 @@ var mutations = []mutation{
 		test:        "TestZeroedContentDoesNotSpreadToReplacedNodes",
 	},
 	{
-		name: "take a reported frontier for reached", directory: "graph/replica",
+		name: "take a reported frontier for reached", directory: "graph/quorum",
 		original:    "areDocumentsDurable && t.countMissing(state.frontier) == 0 {",
 		replacement: "areDocumentsDurable {",
 		expected:    `absence: `,

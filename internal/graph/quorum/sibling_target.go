@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"fmt"
@@ -21,7 +21,7 @@ type siblingTarget struct {
 	needsThird  bool
 	isAbandoned bool
 
-	askedLink *connection
+	askedLink *Link
 	// onFrontier schedules the next updateTarget.
 	onFrontier  func()
 	hasFrontier bool
@@ -43,17 +43,17 @@ func (*siblingTarget) needsHeads() bool { return true }
 
 func (t *siblingTarget) isFinished(time.Time) bool { return t.isReached.Load() || t.isAbandoned }
 
-func (r *Replica) updateTarget(target *siblingTarget) {
+func (t *Tracker) updateTarget(target *siblingTarget) {
 	if target == nil || target.isReached.Load() {
 		return
 	}
-	for _, open := range r.links.open {
-		if open.neighbor.IsSibling() && open.link.Peer().NodeIndex == target.nodeIndex && open != target.askedLink {
-			target.askedLink, target.onFrontier = open, func() { r.post(func() {}) }
-			r.frontiers.addRequest(open, target)
+	for _, open := range t.links.siblings {
+		if open.nodeIndex == target.nodeIndex && open != target.askedLink {
+			target.askedLink, target.onFrontier = open, func() { t.options.Post(func() {}) }
+			t.frontiers.addRequest(open, target)
 		}
 	}
-	target.missing = skipReached(r.options.Store.Durable().WithArchiveBudget(), target.missing)
+	target.missing = skipReached(t.options.Store.Durable().WithArchiveBudget(), target.missing)
 	target.isReached.Store(target.hasFrontier && len(target.missing) == 0)
 }
 
@@ -61,18 +61,22 @@ func (t *siblingTarget) describeWait(view blockstore.View) string {
 	if !t.hasFrontier {
 		return fmt.Sprintf("a link to node %d and its roster updates", t.nodeIndex)
 	}
-	var count uint64
-	for _, head := range t.missing {
+	return fmt.Sprintf("%d blocks that node %d holds", max(countMissing(view, t.missing), 1), t.nodeIndex)
+}
+
+// countMissing returns by how many blocks heads exceed the main branches of view.
+func countMissing(view blockstore.View, heads []block.ID) (count uint64) {
+	for _, head := range heads {
 		count += head.Sequence - min(head.Sequence, view.Head(head.Creator).Sequence)
 	}
-	return fmt.Sprintf("%d blocks that node %d holds", max(count, 1), t.nodeIndex)
+	return count
 }
 
 // StartPartnerBarrier precedes a voucher for the sibling at nodeIndex, which may then recover from this node alone.
 // isPassed reports whether this node holds all that the sibling, once recovered, held after the call. A further call
 // for that sibling ends the wait.
-func (r *Replica) StartPartnerBarrier(nodeIndex int) (isPassed func() bool) {
+func (t *Tracker) StartPartnerBarrier(nodeIndex int) (isPassed func() bool) {
 	target := &siblingTarget{nodeIndex: nodeIndex, needsRecovered: true}
-	r.post(func() { r.partnerTargets[nodeIndex] = target })
+	t.options.Post(func() { t.partnerTargets[nodeIndex] = target })
 	return target.isReached.Load
 }

@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"slices"
@@ -8,7 +8,6 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
-	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -43,11 +42,20 @@ type frontierRequest interface {
 	isFinished(now time.Time) bool
 }
 
+type frontierPhase int
+
+const (
+	frontierIdle frontierPhase = iota
+	// frontierAsked lasts until the answer.
+	frontierAsked
+	// frontierComparing lasts until the answer is compared with the store.
+	frontierComparing
+)
+
 // frontierLink is the state of one link's frontier queries. One is open at a time, and serves all earlier requests.
 type frontierLink struct {
 	queued, asked []frontierRequest
-	// isOpen is set from a query until its answer is compared with the store.
-	isOpen, isAnswered bool
+	phase         frontierPhase
 	// documents is the node's state at the open query.
 	documents *membership.State
 	// The counts of Exchange.CountRequests when the node sent its last query and its last answer.
@@ -70,13 +78,14 @@ type siblingFrontiers struct {
 	loop       eventloop.Loop
 	durable    blockstore.View
 	registry   *membership.Registry
-	holders    *quorum.Holders
+	links      *linkSet
+	holders    *holders
 	ownHolders *ownHolders
 	recovery   *recovery
 }
 
 // addRequest passes request a frontier that sibling reports from now on.
-func (f *siblingFrontiers) addRequest(sibling *connection, request frontierRequest) {
+func (f *siblingFrontiers) addRequest(sibling *Link, request frontierRequest) {
 	state, now := &sibling.frontiers, f.loop.Now()
 	for len(state.queued) > 0 && state.queued[0].isFinished(now) {
 		state.queued = state.queued[1:]
@@ -85,57 +94,55 @@ func (f *siblingFrontiers) addRequest(sibling *connection, request frontierReque
 	f.sendMessages(sibling)
 }
 
-// retryNow ends the delay before the queries that the siblings have answered without use.
-func (f *siblingFrontiers) retryNow(siblings ...*connection) {
-	for _, sibling := range siblings {
-		sibling.frontiers.retryAt, sibling.frontiers.retryDelay = time.Time{}, 0
-		f.sendMessages(sibling)
-	}
+// retryNow ends the delay before a query that the sibling has answered without use.
+func (f *siblingFrontiers) retryNow(sibling *Link) {
+	sibling.frontiers.retryAt, sibling.frontiers.retryDelay = time.Time{}, 0
+	f.sendMessages(sibling)
 }
 
-func (f *siblingFrontiers) sendMessages(sibling *connection) {
+func (f *siblingFrontiers) sendMessages(sibling *Link) {
 	if f.queueMessages(sibling) {
-		sibling.flush()
+		sibling.Flush()
 	}
 }
 
 // queueMessages adds the answer and the query that are due to the link's frame, and reports whether there was one.
-func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
+func (f *siblingFrontiers) queueMessages(sibling *Link) bool {
 	state := &sibling.frontiers
-	isQueryDue := !state.isOpen && f.needsQuery(sibling) && !f.loop.Now().Before(state.retryAt)
-	if sibling.isClosed || state.received == nil && !isQueryDue || sibling.exchange.Flush() {
+	isQueryDue := state.phase == frontierIdle && f.needsQuery(sibling) && !f.loop.Now().Before(state.retryAt)
+	if sibling.IsClosed() || state.received == nil && !isQueryDue || sibling.Exchange.Flush() {
 		return false
 	}
 	if state.received != nil {
 		sibling.Send(f.buildAnswer(sibling))
-		state.received, state.answerRequestCount = nil, sibling.exchange.CountRequests()
+		state.received, state.answerRequestCount = nil, sibling.Exchange.CountRequests()
 	}
 	if isQueryDue {
-		state.isOpen, state.isAnswered, state.asked, state.queued = true, false, state.queued, nil
-		state.documents, state.queryRequestCount = f.registry.State(), sibling.exchange.CountRequests()
+		state.phase, state.asked, state.queued = frontierAsked, state.queued, nil
+		state.documents, state.queryRequestCount = f.registry.State(), sibling.Exchange.CountRequests()
 		digest, _ := f.durable.GetDigest(f.durable.ListForked())
 		sibling.Send(&wire.FrontierQuery{
-			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads) || f.holders.NeedsPolling(sibling.sibling),
+			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads) || f.holders.needsPolling(sibling),
 			ForkDigest: digest, NeedsThird: slices.ContainsFunc(state.asked, needsThird),
 		})
 	}
 	return true
 }
 
-func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
-	return len(sibling.frontiers.queued) > 0 || f.holders.NeedsPolling(sibling.sibling) ||
-		!f.holders.HaveDocumentsSecondHolder() && f.holders.IsCounted(sibling.link)
+func (f *siblingFrontiers) needsQuery(sibling *Link) bool {
+	return len(sibling.frontiers.queued) > 0 || f.holders.needsPolling(sibling) ||
+		!f.holders.haveDocumentsSecondHolder() && f.links.isCounted(sibling)
 }
 
-func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
-	isCounted, third := f.holders.IsCounted(sibling.link), sibling.frontiers.thirdTarget
+func (f *siblingFrontiers) buildAnswer(sibling *Link) *wire.FrontierAnswer {
+	isCounted, third := f.links.isCounted(sibling), sibling.frontiers.thirdTarget
 	answer := &wire.FrontierAnswer{
 		CountsReceiver:        isCounted,
-		IsRecovered:           f.recovery.isComplete.Load(),
-		AreDocumentsRecovered: f.recovery.hasDocuments.Load(),
+		IsRecovered:           f.recovery.hasReached(phaseRecovered),
+		AreDocumentsRecovered: f.recovery.hasReached(phaseHasDocuments),
 		ExportableHead:        f.ownHolders.confirmed,
 		HoldsThird:            third != nil && third.isReached.Load(),
-		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
+		HasDocuments: sibling.frontiers.answerRequestCount == sibling.Exchange.CountRequests() && f.registry.IsDurable() &&
 			isCounted,
 	}
 	if !sibling.frontiers.received.NeedsHeads {
@@ -152,8 +159,8 @@ func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer
 	return answer
 }
 
-func (f *siblingFrontiers) handleQuery(sender *connection, query *wire.FrontierQuery) {
-	if sender.neighbor.IsSibling() {
+func (f *siblingFrontiers) handleQuery(sender *Link, query *wire.FrontierQuery) {
+	if sender.isSibling() {
 		sender.frontiers.received = query
 		sender.frontiers.needsThird = sender.frontiers.needsThird || query.NeedsThird
 		f.sendMessages(sender)
@@ -161,27 +168,27 @@ func (f *siblingFrontiers) handleQuery(sender *connection, query *wire.FrontierQ
 }
 
 // handleAnswer looks the heads up off the loop, since those of a sibling that lags are read from the disk.
-func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.FrontierAnswer) error {
+func (f *siblingFrontiers) handleAnswer(sender *Link, answer *wire.FrontierAnswer) error {
 	state := &sender.frontiers
-	if !state.isOpen || state.isAnswered {
+	if state.phase != frontierAsked {
 		return nil
 	}
-	if err := f.holders.HandlePolledHeads(sender.sibling, answer); err != nil {
+	state.phase = frontierComparing
+	if err := f.holders.handlePolledHeads(sender, answer); err != nil {
 		return err
 	}
-	state.isAnswered = true
 	f.ownHolders.recordReported(answer.ExportableHead)
-	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.IsCounted(sender.link) {
-		f.holders.RecordDocuments(state.documents)
+	if answer.HasDocuments && state.documents == f.registry.State() && f.links.isCounted(sender) {
+		f.holders.recordDocuments(state.documents)
 	}
-	if len(state.asked) == 0 || state.queryRequestCount != sender.exchange.CountRequests() || !f.registry.IsDurable() ||
-		!f.holders.IsAdmitted(sender.link) {
+	if len(state.asked) == 0 || state.queryRequestCount != sender.Exchange.CountRequests() || !f.registry.IsDurable() ||
+		!f.links.admission.Load().admitsProcess(sender) {
 		f.finishQuery(sender)
 		return nil
 	}
 	frontier := &siblingFrontier{
 		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
-		isQuorum: answer.CountsReceiver && f.holders.IsCounted(sender.link),
+		isQuorum: answer.CountsReceiver && f.links.isCounted(sender),
 		forked:   answer.Forked, isTruncated: answer.IsTruncated, holdsThird: answer.HoldsThird,
 	}
 	deliver := func() {
@@ -201,13 +208,13 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 }
 
 // finishQuery starts the next query: at once for a new request, and otherwise after a delay.
-func (f *siblingFrontiers) finishQuery(sibling *connection) {
+func (f *siblingFrontiers) finishQuery(sibling *Link) {
 	state, now := &sibling.frontiers, f.loop.Now()
 	hasNewRequest := len(state.queued) > 0
 	state.queued = slices.DeleteFunc(append(state.asked, state.queued...), func(request frontierRequest) bool {
 		return request.isFinished(now)
 	})
-	state.isOpen, state.asked = false, nil
+	state.phase, state.asked = frontierIdle, nil
 	switch {
 	case hasNewRequest:
 		f.sendMessages(sibling)

@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"slices"
@@ -17,34 +17,32 @@ import (
 // rolled-back disk hold. See journal/bugs/466-cut-between-starting-nodes.md.
 
 // updateRelayedTargets is the starting node's part.
-func (r *Replica) updateRelayedTargets() {
-	for _, target := range r.recovery.relayedTargets {
-		target.isAbandoned = r.IsRecovered()
-		if !target.isAbandoned && (target.askedLink != nil || r.isOnlyCountedSibling(target.nodeIndex)) {
-			r.updateTarget(target)
+func (t *Tracker) updateRelayedTargets() {
+	for _, target := range t.recovery.relayedTargets {
+		target.isAbandoned = t.IsRecovered()
+		if !target.isAbandoned && (target.askedLink != nil || t.isOnlyCountedSibling(target.nodeIndex)) {
+			t.updateTarget(target)
 		}
 	}
 }
 
 // isOnlyCountedSibling is false for both siblings until the node has started Raft.
-func (r *Replica) isOnlyCountedSibling(nodeIndex int) bool {
-	siblings, _ := r.links.partition()
-	counted := slices.DeleteFunc(siblings, func(open *connection) bool { return !r.secondHolders.IsCounted(open.link) })
-	return len(counted) == 1 && counted[0].link.Peer().NodeIndex == nodeIndex
+func (t *Tracker) isOnlyCountedSibling(nodeIndex int) bool {
+	counted := slices.DeleteFunc(slices.Clone(t.links.siblings), func(open *Link) bool { return !t.links.isCounted(open) })
+	return len(counted) == 1 && counted[0].nodeIndex == nodeIndex
 }
 
 // updateThirdTargets is the part of the sibling in the middle.
-func (r *Replica) updateThirdTargets() {
+func (t *Tracker) updateThirdTargets() {
 	const nodeIndexSum = network.NodeCount * (network.NodeCount - 1) / 2
-	siblings, _ := r.links.partition()
-	for _, sibling := range siblings {
+	for _, sibling := range t.links.siblings {
 		state := &sibling.frontiers
 		if state.needsThird && state.thirdTarget == nil {
 			state.thirdTarget = &siblingTarget{
-				nodeIndex: nodeIndexSum - r.options.Self.NodeIndex - sibling.link.Peer().NodeIndex,
+				nodeIndex: nodeIndexSum - t.options.Self.NodeIndex - sibling.nodeIndex,
 			}
 		}
-		r.updateTarget(state.thirdTarget)
+		t.updateTarget(state.thirdTarget)
 	}
 }
 

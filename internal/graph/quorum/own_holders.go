@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"sync/atomic"
@@ -15,7 +15,7 @@ const minOwnHolderInterval = 30 * time.Millisecond
 // every peer, so it cannot miss those blocks. A peer's advertisement speaks for one node, and precedes its fsync.
 type ownHolders struct {
 	self    block.MemberID
-	queries *holderQueries
+	queries *peerQueries
 
 	// sequence is the last own block that a peer has confirmed.
 	sequence atomic.Uint64
@@ -29,19 +29,22 @@ type ownHolders struct {
 // IsHeldByPeer reports whether two nodes of another organization hold id, a durable own block, so that it survives a
 // restore of all three nodes. Otherwise it asks the peers, and the caller should poll. It is also true if no other
 // organization can receive the block, because all of them are barred or this one is.
-func (r *Replica) IsHeldByPeer(id block.ID) bool {
-	holders := r.ownHolders
-	if id.Sequence <= holders.sequence.Load() || r.IsBarred(holders.self) {
+func (t *Tracker) IsHeldByPeer(id block.ID) bool {
+	holders, documents := &t.ownHolders, t.options.Registry.State()
+	if id.Sequence <= holders.sequence.Load() || documents.IsBarred(holders.self) {
 		return true
 	}
-	for _, member := range r.Roster().Members() {
-		if member.ID != holders.self && !r.IsBarred(member.ID) {
-			r.post(func() { holders.askPeers(id) })
+	for _, member := range documents.Roster.Members() {
+		if member.ID != holders.self && !documents.IsBarred(member.ID) {
+			t.options.Post(func() { holders.askPeers(id) })
 			return false
 		}
 	}
 	return true
 }
+
+// GetSequenceHeldByPeer returns the last own block that two nodes of another organization are known to hold.
+func (t *Tracker) GetSequenceHeldByPeer() uint64 { return t.ownHolders.sequence.Load() }
 
 // askPeers asks about the target and about requested. Each heartbeat calls it too, so that a node which is cut off
 // can still export all but its newest blocks.

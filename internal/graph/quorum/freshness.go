@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"errors"
@@ -9,14 +9,13 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // MaxStaleness is the age up to which a reached frontier keeps a node ready, and lets it keep a wait or a watch silent.
-const MaxStaleness = quorum.MaxStaleness
+const MaxStaleness = 3 * time.Second
 
 // probeInterval is the least time between two probes of a link. An idle node probes with each heartbeat.
 const probeInterval = 250 * time.Millisecond
@@ -31,12 +30,22 @@ const (
 // ErrStale is wrapped by the errors of CheckCurrent and AwaitSiblingFrontier.
 var ErrStale = errors.New("the node may lack blocks that its organization holds")
 
+type probePhase int
+
+const (
+	probeClosed probePhase = iota
+	// probeSent lasts until the Report.
+	probeSent
+	// probeReported lasts until the node has reached the reported frontier.
+	probeReported
+)
+
 // probe is the state of one link's probes. One is open at a time: from when it is sent until the node has reached
 // the frontier that answers it.
 type probe struct {
-	isOpen bool
+	phase  probePhase
 	sentAt time.Time
-	// frontier answers the open probe, and proves what the neighbor held at provenAt. It is nil until then.
+	// frontier answers the open probe, and proves what the neighbor held at provenAt.
 	frontier   routing.Frontier
 	provenAt   time.Time
 	reportedAt time.Time
@@ -79,24 +88,18 @@ type freshnessTracker struct {
 	changedHeads block.Frontier
 }
 
-func newFreshnessTracker(
-	durable blockstore.View,
-	table *routing.Table,
-	links *linkSet,
-	now time.Time,
-) *freshnessTracker {
-	tracker := &freshnessTracker{durable: durable, table: table, links: links, peersLostAt: now}
-	tracker.state.Store(&freshnessState{reason: "no sibling has reported"})
-	return tracker
+func (t *freshnessTracker) initialize(durable blockstore.View, table *routing.Table, links *linkSet, now time.Time) {
+	t.durable, t.table, t.links, t.peersLostAt = durable, table, links, now
+	t.state.Store(&freshnessState{reason: "no sibling has reported"})
 }
 
 // CheckCurrent returns nil if the node holds what its siblings held MaxStaleness ago. That bounds the lag of a silent
 // watch, but permits no negative answer; see FrontierBarrier. It also fails when the loop is blocked.
-func (r *Replica) CheckCurrent() error {
-	if err := r.checkRecovered(true); err != nil || r.recovery.isAlone.Load() {
+func (t *Tracker) CheckCurrent() error {
+	if err := t.checkRecovered(true); err != nil || t.recovery.isAlone() {
 		return err
 	}
-	if state := r.freshness.state.Load(); r.options.Loop.Now().Sub(state.currentAt).Abs() > MaxStaleness {
+	if state := t.freshness.state.Load(); t.options.Loop.Now().Sub(state.currentAt).Abs() > MaxStaleness {
 		return fmt.Errorf("%w: %s", ErrStale, state.reason)
 	}
 	return nil
@@ -104,43 +107,71 @@ func (r *Replica) CheckCurrent() error {
 
 // StartSurvey probes every neighbor for MaxStaleness. isComplete reports whether the node holds everything that
 // both siblings and half of the peers held at the start. A block that it then lacks is lost to its organization.
-func (r *Replica) StartSurvey() (isComplete func() bool) {
-	startedAt := r.options.Loop.Now()
-	r.post(func() { r.freshness.surveyedAt = startedAt })
-	return func() bool { return !r.freshness.state.Load().completeAt.Before(startedAt) }
+func (t *Tracker) StartSurvey() (isComplete func() bool) {
+	startedAt := t.options.Loop.Now()
+	t.options.Post(func() { t.freshness.surveyedAt = startedAt })
+	return func() bool { return !t.freshness.state.Load().completeAt.Before(startedAt) }
+}
+
+// IsLagging reports that the node has recently been slow to reach a sibling's frontier.
+func (t *Tracker) IsLagging(now time.Time) bool {
+	return now.Sub(t.freshness.laggedAt).Abs() < lagHoldDuration
+}
+
+// GetPeersLostAt returns since when neither this node nor a sibling has a link to another organization, or zero.
+func (t *Tracker) GetPeersLostAt() time.Time { return t.freshness.peersLostAt }
+
+// GetDurableSequences returns each creator's durable head at the last Update, by its index in the routing table.
+func (t *Tracker) GetDurableSequences() []uint64 { return t.freshness.heads }
+
+// IsProbed reports that the neighbor awaits a Report.
+func (l *Link) IsProbed() bool { return l.isProbed }
+
+// RecordDocumentMessage follows each message of the link's document exchange.
+func (l *Link) RecordDocumentMessage() { l.probe.hasSeenDocuments = true }
+
+// QueueProbes adds the Report and the Probe that are due to the link's frame. They must follow a current Progress, and
+// sentState.
+func (t *Tracker) QueueProbes(recipient *Link, sentState *wire.State, hasUnsentDocuments bool, now time.Time) {
+	recipient.sentBarredDigest = &sentState.BarredDigest
+	if recipient.isProbed && !hasUnsentDocuments {
+		recipient.isProbed = false
+		recipient.Send(t.freshness.buildReport(recipient, now))
+	}
+	t.freshness.sendProbe(recipient, now)
 }
 
 // sendProbe probes the neighbor if that is due. A peer is probed only for a survey.
-func (t *freshnessTracker) sendProbe(recipient *connection, now time.Time) {
+func (t *freshnessTracker) sendProbe(recipient *Link, now time.Time) {
 	state := &recipient.probe
-	isIncomplete := state.reachedAt.Before(state.sentAt) && recipient.source.State.IsRecovered
-	if state.isOpen || !isIncomplete && now.Sub(state.sentAt).Abs() < probeInterval {
+	isIncomplete := state.reachedAt.Before(state.sentAt) && recipient.State.IsRecovered
+	if state.phase != probeClosed || !isIncomplete && now.Sub(state.sentAt).Abs() < probeInterval {
 		return
 	}
-	if recipient.neighbor.IsSibling() || now.Sub(t.surveyedAt).Abs() < MaxStaleness {
-		state.isOpen, state.sentAt = true, now
+	if recipient.isSibling() || now.Sub(t.surveyedAt).Abs() < MaxStaleness {
+		state.phase, state.sentAt = probeSent, now
 		recipient.Send(&wire.Probe{})
 	}
 }
 
-func (t *freshnessTracker) buildReport(recipient *connection, now time.Time) *wire.Report {
-	if recipient.neighbor.IsSibling() {
-		return &wire.Report{HasPeers: t.links.hasPeer()}
+func (t *freshnessTracker) buildReport(recipient *Link, now time.Time) *wire.Report {
+	if recipient.isSibling() {
+		return &wire.Report{HasPeers: len(t.links.peers) > 0}
 	}
 	age := uint64(now.Sub(t.siblingReachedAt).Abs().Milliseconds())
 	return &wire.Report{EvidenceAgeMilliseconds: min(age, wire.MaxEvidenceAgeMilliseconds)}
 }
 
-func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report, now time.Time) {
-	state, neighbor := &sender.probe, sender.neighbor
-	if !state.isOpen || state.frontier != nil {
+func (t *freshnessTracker) handleReport(sender *Link, report *wire.Report, now time.Time) {
+	state, neighbor := &sender.probe, sender.Neighbor
+	if state.phase != probeSent {
 		return
 	}
 	state.hasPeers = report.HasPeers
 	// A disk that was wiped or rolled back can lack admissions too. A neighbor
 	// advertises those members' blocks only after this node has announced them.
-	if sender.source.State.MemberCount != uint64(t.table.CreatorCount()) || neighbor.HasUnknownMembers() {
-		state.isOpen = false
+	if sender.State.MemberCount != uint64(t.table.CreatorCount()) || neighbor.HasUnknownMembers() {
+		state.phase = probeClosed
 		return
 	}
 	// An offered document is requested before the next probe, and so arrives before the next report.
@@ -154,11 +185,11 @@ func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report,
 		state.provenAt = selectEarlier(state.provenAt, state.sentAt.Add(-evidenceAge))
 	}
 	// A neighbor that is recovering may have lost blocks. Its frontier can show this node to be behind, but not current.
-	if !sender.source.State.IsRecovered {
+	if !sender.State.IsRecovered {
 		state.provenAt = state.reachedAt
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
-	state.frontier, state.reportedAt = neighbor.CopyFrontier(), now
+	state.phase, state.frontier, state.reportedAt = probeReported, neighbor.CopyFrontier(), now
 }
 
 // countMissing returns how many blocks of frontier were not durable at the last update.
@@ -182,16 +213,16 @@ func (t *freshnessTracker) updateHeads() {
 // the peers that are down.
 func (t *freshnessTracker) update(areDocumentsDurable bool, peerCount int, now time.Time) {
 	t.updateHeads()
-	for _, open := range t.links.open {
+	siblings, peers := t.links.siblings, t.links.peers
+	for _, open := range slices.Concat(siblings, peers) {
 		state := &open.probe
-		if state.frontier != nil && areDocumentsDurable && t.countMissing(state.frontier) == 0 {
-			state.isOpen, state.frontier, state.reachedAt, state.closedLateAt = false, nil, state.provenAt, time.Time{}
+		if state.phase == probeReported && areDocumentsDurable && t.countMissing(state.frontier) == 0 {
+			state.phase, state.frontier, state.reachedAt, state.closedLateAt = probeClosed, nil, state.provenAt, time.Time{}
 			if now.Sub(state.reportedAt) > MaxStaleness {
 				state.closedLateAt = now
 			}
 		}
 	}
-	siblings, peers := t.links.partition()
 	state := t.computeState(siblings, now)
 	state.completeAt = findTimeReachedAtBoth(siblings)
 	if peerCount > 0 {
@@ -202,7 +233,7 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, peerCount int, now t
 		t.laggedAt = now
 	}
 
-	hasPeers := func(sibling *connection) bool { return sibling.probe.hasPeers }
+	hasPeers := func(sibling *Link) bool { return sibling.probe.hasPeers }
 	if len(peers) > 0 || slices.ContainsFunc(siblings, hasPeers) {
 		t.peersLostAt = time.Time{}
 	} else if t.peersLostAt.IsZero() {
@@ -210,7 +241,7 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, peerCount int, now t
 	}
 }
 
-func (t *freshnessTracker) computeState(siblings []*connection, now time.Time) *freshnessState {
+func (t *freshnessTracker) computeState(siblings []*Link, now time.Time) *freshnessState {
 	for _, sibling := range siblings {
 		t.siblingReachedAt = selectLater(t.siblingReachedAt, sibling.probe.reachedAt)
 	}
@@ -219,11 +250,11 @@ func (t *freshnessTracker) computeState(siblings []*connection, now time.Time) *
 	for _, sibling := range siblings {
 		open := &sibling.probe
 		switch {
-		case !open.closedLateAt.IsZero() && (open.frontier != nil || now.Sub(open.closedLateAt) < MaxStaleness):
+		case !open.closedLateAt.IsZero() && (open.phase == probeReported || now.Sub(open.closedLateAt) < MaxStaleness):
 			state.currentAt = selectEarlier(state.currentAt, open.reachedAt)
-			state.reason = fmt.Sprintf("it lags node %d by over %v", sibling.link.Peer().NodeIndex, MaxStaleness)
-		case open.frontier != nil && !open.sentAt.After(state.currentAt):
-			state.currentAt, state.reason = open.sentAt, describeLag(sibling.link.Peer(), t.countMissing(open.frontier))
+			state.reason = fmt.Sprintf("it lags node %d by over %v", sibling.nodeIndex, MaxStaleness)
+		case open.phase == probeReported && !open.sentAt.After(state.currentAt):
+			state.currentAt, state.reason = open.sentAt, describeLag(sibling.Link.Peer(), t.countMissing(open.frontier))
 		}
 	}
 	return state
@@ -231,9 +262,9 @@ func (t *freshnessTracker) computeState(siblings []*connection, now time.Time) *
 
 // findTimeReachedAtBoth returns the latest time at which the node held all that both siblings did. A frontier
 // omits forks, so it returns zero while their digests differ.
-func findTimeReachedAtBoth(siblings []*connection) time.Time {
-	hasOtherForks := func(sibling *connection) bool {
-		return sibling.sentState == nil || sibling.sentState.BarredDigest != sibling.source.State.BarredDigest
+func findTimeReachedAtBoth(siblings []*Link) time.Time {
+	hasOtherForks := func(sibling *Link) bool {
+		return sibling.sentBarredDigest == nil || *sibling.sentBarredDigest != sibling.State.BarredDigest
 	}
 	if len(siblings) < network.NodeCount-1 || slices.ContainsFunc(siblings, hasOtherForks) {
 		return time.Time{}
@@ -243,11 +274,12 @@ func findTimeReachedAtBoth(siblings []*connection) time.Time {
 
 // findTimeReachedAtHalf returns the latest reachedAt that half of peerCount peers have, of which only some are linked.
 // Half suffice, since a dishonest peer can report any frontier.
-func findTimeReachedAtHalf(linked []*connection, peerCount int) time.Time {
-	slices.SortFunc(linked, func(a, b *connection) int { return b.probe.reachedAt.Compare(a.probe.reachedAt) })
+func findTimeReachedAtHalf(linked []*Link, peerCount int) time.Time {
+	linked = slices.Clone(linked)
+	slices.SortFunc(linked, func(a, b *Link) int { return b.probe.reachedAt.Compare(a.probe.reachedAt) })
 	isCounted := map[block.MemberID]bool{}
 	for _, peer := range linked {
-		if isCounted[peer.link.Peer().Member] = true; 2*len(isCounted) >= peerCount {
+		if isCounted[peer.Link.Peer().Member] = true; 2*len(isCounted) >= peerCount {
 			return peer.probe.reachedAt
 		}
 	}
@@ -272,20 +304,16 @@ func describeLag(sibling network.Peer, missingCount uint64) string {
 	return fmt.Sprintf("it has not exposed %d blocks that node %d holds", missingCount, sibling.NodeIndex)
 }
 
-func (t *freshnessTracker) isLagging(now time.Time) bool {
-	return now.Sub(t.laggedAt).Abs() < lagHoldDuration
-}
-
 // isBehindSiblings reports whether a sibling's frontier is overdue, or the reports of both. One overdue report may
 // be that sibling's fault.
-func isBehindSiblings(siblings []*connection, now time.Time) bool {
+func isBehindSiblings(siblings []*Link, now time.Time) bool {
 	overdueCount := 0
 	for _, sibling := range siblings {
 		state := &sibling.probe
-		if !state.isOpen || now.Sub(state.sentAt) < lagThreshold+sibling.link.RoundTrip() {
+		if state.phase == probeClosed || now.Sub(state.sentAt) < lagThreshold+sibling.Link.RoundTrip() {
 			continue
 		}
-		if state.frontier != nil && now.Sub(state.reportedAt) > lagThreshold/2 {
+		if state.phase == probeReported && now.Sub(state.reportedAt) > lagThreshold/2 {
 			return true
 		}
 		overdueCount++

@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"fmt"
@@ -20,25 +20,25 @@ type rollbackGuard struct {
 
 // SetRecoveredOwnSequence reports the last own block that an earlier process can have published.
 // UnknownOwnSequence renews the wait, since the own chain can detect a restore late.
-func (r *Replica) SetRecoveredOwnSequence(sequence uint64) {
-	r.rollbackGuard.ownSequence.Store(sequence)
-	r.post(func() {
+func (t *Tracker) SetRecoveredOwnSequence(sequence uint64) {
+	t.rollbackGuard.ownSequence.Store(sequence)
+	t.options.Post(func() {
 		if sequence == UnknownOwnSequence {
-			r.rollbackGuard.isReleased.Store(false)
+			t.rollbackGuard.isReleased.Store(false)
 		}
 	})
 }
 
-func (r *Replica) updateRollbackGuard() {
-	guard := &r.rollbackGuard
+func (t *Tracker) updateRollbackGuard() {
+	guard := &t.rollbackGuard
 	guard.waitingFor = ""
-	if guard.isReleased.Load() || !r.IsRecovered() {
+	if guard.isReleased.Load() || !t.IsRecovered() {
 		return
 	}
 	switch sequence := guard.ownSequence.Load(); {
 	case sequence == UnknownOwnSequence:
 		guard.waitingFor = "the end of the own chain, which may have blocks that this node lacks"
-	case r.options.Store.Durable().Head(r.options.Self.Member).Sequence < sequence:
+	case t.options.Store.Durable().Head(t.options.Self.Member).Sequence < sequence:
 		guard.waitingFor = fmt.Sprintf("the publication of the own blocks up to sequence %d", sequence)
 	default:
 		guard.isReleased.Store(true)

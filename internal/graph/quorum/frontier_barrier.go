@@ -1,8 +1,9 @@
-package replica
+package quorum
 
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ import (
 //
 // Its exported methods belong to one goroutine.
 type FrontierBarrier struct {
-	replica        *Replica
+	tracker        *Tracker
 	selectsCreator func(block.MemberID) bool
 	startedAt      time.Time
 	isAbandoned    atomic.Bool
@@ -29,61 +30,83 @@ type FrontierBarrier struct {
 
 // StartFrontierBarrier returns a barrier for the documents, and for the blocks of the creators that selectsCreator
 // accepts. With nil it covers no blocks. The siblings are asked for up to MaxStaleness.
-func (r *Replica) StartFrontierBarrier(selectsCreator func(block.MemberID) bool) *FrontierBarrier {
+func (t *Tracker) StartFrontierBarrier(selectsCreator func(block.MemberID) bool) *FrontierBarrier {
 	barrier := &FrontierBarrier{
-		replica: r, selectsCreator: selectsCreator, startedAt: r.options.Loop.Now(),
+		tracker: t, selectsCreator: selectsCreator, startedAt: t.options.Loop.Now(),
 		received: make(chan *siblingFrontier, network.NodeCount-1),
 	}
-	r.options.Loop.Post(func() {
-		siblings, _ := r.links.partition()
-		for _, sibling := range siblings {
-			r.frontiers.addRequest(sibling, barrier)
+	t.options.Loop.Post(func() {
+		for _, sibling := range t.links.siblings {
+			t.frontiers.addRequest(sibling, barrier)
 		}
 	})
 	return barrier
 }
 
-// AwaitSiblingFrontier waits for a new FrontierBarrier. It returns ErrStale when ctx ends, and at once if the node
-// is recovering or has no link to a sibling.
-func (r *Replica) AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error {
-	if err := r.checkRecovered(selectsCreator != nil); err != nil || r.recovery.isAlone.Load() {
+// AwaitSiblingFrontier waits for a new FrontierBarrier. It returns ErrStale when ctx ends, when the node has come no
+// closer for MaxStaleness, and at once if it is recovering or has no link to a sibling.
+func (t *Tracker) AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error {
+	if err := t.checkRecovered(selectsCreator != nil); err != nil || t.recovery.isAlone() {
 		return err
 	}
-	if r.links.siblingMask.Load() == 0 {
+	if t.links.siblingMask.Load() == 0 {
 		return fmt.Errorf("%w: it has no link to a sibling", ErrStale)
 	}
-	barrier := r.StartFrontierBarrier(selectsCreator)
+	barrier := t.StartFrontierBarrier(selectsCreator)
 	defer barrier.isAbandoned.Store(true)
-	for changed := r.options.Store.Changed(); !barrier.IsPassed(); {
+	progressTimer, missingCount := time.NewTimer(MaxStaleness), uint64(math.MaxUint64)
+	defer progressTimer.Stop()
+	for changed := t.options.Store.Changed(); !barrier.IsPassed(); {
 		select {
 		case frontier := <-barrier.received:
 			barrier.addTarget(frontier)
-		case <-changed:
-			changed = r.options.Store.Changed()
-		case <-ctx.Done():
-			if len(barrier.targets) > 0 {
-				return fmt.Errorf("%w: a sibling holds blocks that it has yet to store", ErrStale)
+			missingCount = barrier.countMissing()
+			progressTimer.Reset(MaxStaleness)
+		case <-progressTimer.C:
+			previousCount := missingCount
+			if missingCount = barrier.countMissing(); missingCount >= previousCount {
+				return barrier.describeFailure()
 			}
-			return fmt.Errorf("%w: no recovered sibling has reported its frontier", ErrStale)
+			progressTimer.Reset(MaxStaleness)
+		case <-changed:
+			changed = t.options.Store.Changed()
+		case <-ctx.Done():
+			return barrier.describeFailure()
 		}
 	}
 	return nil
 }
 
+func (b *FrontierBarrier) describeFailure() error {
+	if len(b.targets) > 0 {
+		return fmt.Errorf("%w: a sibling holds blocks that it has yet to store", ErrStale)
+	}
+	return fmt.Errorf("%w: no recovered sibling has reported its frontier", ErrStale)
+}
+
+// countMissing returns how many blocks the node lacks of the nearest target, or math.MaxUint64 without one.
+func (b *FrontierBarrier) countMissing() uint64 {
+	count := uint64(math.MaxUint64)
+	for _, heads := range b.targets {
+		count = min(count, countMissing(b.tracker.options.Store.Durable(), heads))
+	}
+	return count
+}
+
 // IsPassed reports whether a lookup that follows covers all that the organization had shown at the barrier's start.
 func (b *FrontierBarrier) IsPassed() bool {
-	if b.replica.checkRecovered(b.selectsCreator != nil) != nil {
+	if b.tracker.checkRecovered(b.selectsCreator != nil) != nil {
 		return false
 	}
 	for len(b.received) > 0 {
 		b.addTarget(<-b.received)
 	}
 	for index := range b.targets {
-		if b.targets[index] = skipReached(b.replica.options.Store.Durable(), b.targets[index]); len(b.targets[index]) == 0 {
+		if b.targets[index] = skipReached(b.tracker.options.Store.Durable(), b.targets[index]); len(b.targets[index]) == 0 {
 			return true
 		}
 	}
-	return b.replica.recovery.isAlone.Load()
+	return b.tracker.recovery.isAlone()
 }
 
 func (b *FrontierBarrier) addTarget(frontier *siblingFrontier) {

@@ -1,4 +1,4 @@
-package replica
+package quorum
 
 import (
 	"errors"
@@ -11,8 +11,8 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// anchorQueryTimeout is how long a node waits for its siblings' answers.
-const anchorQueryTimeout = time.Second
+// AnchorQueryTimeout is how long a node waits for its siblings' answers.
+const AnchorQueryTimeout = time.Second
 
 // anchorQueries asks the siblings whether their logs have certain anchors, and answers their queries.
 type anchorQueries struct {
@@ -30,21 +30,20 @@ type anchorQuery struct {
 }
 
 // AskSiblings calls done on the replica's loop, with true if both siblings state that their log lacks one of anchors.
-func (r *Replica) AskSiblings(anchors []wire.Anchor, done func(isAbsent bool)) {
-	r.post(func() { r.anchors.askSiblings(anchors, done) })
+func (t *Tracker) AskSiblings(anchors []wire.Anchor, done func(isAbsent bool)) {
+	t.options.Post(func() { t.anchors.askSiblings(anchors, done) })
 }
 
 func (q *anchorQueries) askSiblings(anchors []wire.Anchor, done func(isAbsent bool)) {
 	q.lastSerial++
 	serial := q.lastSerial
-	siblings, _ := q.links.partition()
-	for _, sibling := range siblings {
-		if !sibling.isClosed && !sibling.IsFull() {
-			wire.Send(sibling.link, &wire.AnchorQuery{Serial: serial, Anchors: anchors})
+	for _, sibling := range q.links.siblings {
+		if !sibling.IsClosed() && !sibling.IsFull() {
+			wire.Send(sibling.Link, &wire.AnchorQuery{Serial: serial, Anchors: anchors})
 		}
 	}
 	q.open[serial] = &anchorQuery{done: done}
-	q.loop.PostAfter(anchorQueryTimeout, func() { q.finishQuery(serial, false) })
+	q.loop.PostAfter(AnchorQueryTimeout, func() { q.finishQuery(serial, false) })
 }
 
 func (q *anchorQueries) finishQuery(serial uint64, isAbsent bool) {
@@ -54,9 +53,9 @@ func (q *anchorQueries) finishQuery(serial uint64, isAbsent bool) {
 	}
 }
 
-func (q *anchorQueries) handleAnswer(sender *connection, answer *wire.AnchorAnswer) {
-	query, nodeIndex := q.open[answer.Serial], sender.link.Peer().NodeIndex
-	if query == nil || !sender.neighbor.IsSibling() || slices.Contains(query.deniedBy, nodeIndex) {
+func (q *anchorQueries) handleAnswer(sender *Link, answer *wire.AnchorAnswer) {
+	query, nodeIndex := q.open[answer.Serial], sender.nodeIndex
+	if query == nil || !sender.isSibling() || slices.Contains(query.deniedBy, nodeIndex) {
 		return
 	}
 	query.deniedBy = append(query.deniedBy, nodeIndex)
@@ -66,8 +65,8 @@ func (q *anchorQueries) handleAnswer(sender *connection, answer *wire.AnchorAnsw
 }
 
 // handleQuery reads the log off the loop, for one query of a link at a time. An unreadable anchor is not absent.
-func (q *anchorQueries) handleQuery(sender *connection, query *wire.AnchorQuery) {
-	if !sender.neighbor.IsSibling() || sender.isReadingAnchors {
+func (q *anchorQueries) handleQuery(sender *Link, query *wire.AnchorQuery) {
+	if !sender.isSibling() || sender.isReadingAnchors {
 		return
 	}
 	isAbsent := func(expected wire.Anchor) bool {
@@ -77,6 +76,6 @@ func (q *anchorQueries) handleQuery(sender *connection, query *wire.AnchorQuery)
 	sender.isReadingAnchors = true
 	q.loop.Offload(func() {
 		answer := &wire.AnchorAnswer{Serial: query.Serial, IsAbsent: slices.ContainsFunc(query.Anchors, isAbsent)}
-		wire.Send(sender.link, answer)
+		wire.Send(sender.Link, answer)
 	}, func() { sender.isReadingAnchors = false })
 }

@@ -36,7 +36,7 @@ type queryState struct {
 
 func (q *queryState) isIdle() bool { return len(q.unsent) == 0 && len(q.open) == 0 }
 
-// requireQueries wakes the creator's waiters, which then request their blocks. The caller holds Holders.mutex.
+// requireQueries wakes the creator's waiters, which then request their blocks. The caller holds holders.mutex.
 func (c *creatorState) requireQueries() {
 	if !c.needsQueries {
 		c.needsQueries = true
@@ -45,13 +45,13 @@ func (c *creatorState) requireQueries() {
 }
 
 // requestBlocks adds those of unconfirmed to the requests that need a query. It is safe for concurrent use.
-func (h *Holders) requestBlocks(unconfirmed []block.ID) {
+func (h *holders) requestBlocks(unconfirmed []block.ID) {
 	forked, now := h.durable.ListForked(), h.options.Loop.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, id := range unconfirmed {
 		creator := h.creators[id.Creator]
-		if (creator == nil || !creator.needsQueries) && !slices.Contains(forked, id.Creator) || !h.HasCountedLink() {
+		if (creator == nil || !creator.needsQueries) && !slices.Contains(forked, id.Creator) || !h.links.hasCountedSibling() {
 			continue
 		}
 		if _, isRequested := h.requests.requestedAt[id]; !isRequested {
@@ -64,11 +64,11 @@ func (h *Holders) requestBlocks(unconfirmed []block.ID) {
 }
 
 // takeRequests returns the open requests if the sweep of recipient is due.
-func (h *Holders) takeRequests(recipient *Sibling) []block.ID {
+func (h *holders) takeRequests(recipient *Link) []block.ID {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	requests := &h.requests
-	for sibling := range h.all {
+	for _, sibling := range h.links.siblings {
 		sibling.queries.isSweepDue = sibling.queries.isSweepDue || requests.hasNewID
 	}
 	isDue := recipient.queries.isSweepDue
@@ -81,7 +81,7 @@ func (h *Holders) takeRequests(recipient *Sibling) []block.ID {
 }
 
 // pruneRequestsLocked drops the blocks that are confirmed or no longer requested.
-func (h *Holders) pruneRequestsLocked() {
+func (h *holders) pruneRequestsLocked() {
 	requests, forked, now := &h.requests, h.durable.ListForked(), h.options.Loop.Now()
 	requests.ids = slices.DeleteFunc(requests.ids, func(id block.ID) bool {
 		isDone := h.isConfirmedLocked(id, forked) || now.Sub(requests.requestedAt[id]).Abs() > demandDuration
@@ -93,7 +93,7 @@ func (h *Holders) pruneRequestsLocked() {
 }
 
 // takeRoundHeads returns the unconfirmed heads of a round that waits for its query.
-func (s *Sibling) takeRoundHeads() (ids []block.ID) {
+func (s *Link) takeRoundHeads() (ids []block.ID) {
 	if s.round == nil || s.round.phase != roundQueued {
 		return nil
 	}
@@ -107,9 +107,9 @@ func (s *Sibling) takeRoundHeads() (ids []block.ID) {
 }
 
 // sendQueries starts a sweep only after the previous one, so a sibling that answers slowly is asked less.
-func (h *Holders) sendQueries(recipient *Sibling) {
+func (h *holders) sendQueries(recipient *Link) {
 	state := &recipient.queries
-	if !h.IsCounted(recipient.link) {
+	if !h.links.isCounted(recipient) {
 		return
 	}
 	if state.isIdle() {
@@ -119,20 +119,20 @@ func (h *Holders) sendQueries(recipient *Sibling) {
 	for len(state.unsent) > 0 && len(state.open) < maxOpenQueryCount {
 		ids := state.unsent[:min(len(state.unsent), wire.MaxHolderQueryCount)]
 		state.open, state.unsent = append(state.open, ids), state.unsent[len(ids):]
-		recipient.outbox.Send(&wire.HolderQuery{Blocks: ids})
+		recipient.Send(&wire.HolderQuery{Blocks: ids})
 	}
 	if len(state.open) > openCount {
-		recipient.flush()
+		recipient.Flush()
 	}
 }
 
-// HandleAnswer takes a sibling's answer. An error means that the sibling has broken the protocol.
-func (h *Holders) HandleAnswer(sender *Sibling, answer *wire.HolderAnswer) error {
+// handleAnswer takes a sibling's answer. An error means that the sibling has broken the protocol.
+func (h *holders) handleAnswer(sender *Link, answer *wire.HolderAnswer) error {
 	state := &sender.queries
 	if len(state.open) == 0 || len(answer.AreDurable) != len(state.open[0]) {
 		return errors.New("the holder answer matches no query")
 	}
-	if slices.Contains(answer.AreDurable, true) && h.IsCounted(sender.link) {
+	if slices.Contains(answer.AreDurable, true) && h.links.isCounted(sender) {
 		h.recordAnswer(state.open[0], answer.AreDurable)
 	}
 	state.open = state.open[1:]
@@ -143,7 +143,7 @@ func (h *Holders) HandleAnswer(sender *Sibling, answer *wire.HolderAnswer) error
 	return nil
 }
 
-func (h *Holders) recordAnswer(ids []block.ID, areDurable []bool) {
+func (h *holders) recordAnswer(ids []block.ID, areDurable []bool) {
 	forked := h.durable.ListForked()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -1,0 +1,32 @@
+package apiserver
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func TestLaggingNodeRefusesAStreamEarlyAndServesItsReturningCaller(t *testing.T) {
+	f := newFixture(t)
+	f.expose(f.chains[1].Extend(1))
+	f.replica.isStale.Store(true)
+	f.replica.frontierLag.Store(int64(time.Minute))
+
+	refused := testnetwork.Must(f.api.WatchFrontier(t.Context(), &lacev1.WatchFrontierRequest{}))
+	_, err := refused.Receive()
+	f.expectCode("first watch", err, connect.CodeUnavailable)
+
+	served := testnetwork.Must(f.api.WatchFrontier(t.Context(), &lacev1.WatchFrontierRequest{}))
+	defer served.Close()
+	if response, err := served.Receive(); err != nil || len(response.GetHeads()) != 1 {
+		t.Fatalf("the second watch has received {%v} and error %v, expected one head", response, err)
+	}
+	for range 2 {
+		_, err = f.api.GetFrontier(t.Context(), &lacev1.GetFrontierRequest{})
+		f.expectCode("unary call", err, connect.CodeUnavailable)
+	}
+}
