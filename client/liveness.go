@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -88,13 +90,24 @@ func (l *liveness) hasReceivedSince(start time.Time) bool {
 	return l.receivedAt.Load() > start.UnixNano()
 }
 
-// dial opens a connection whose reads fail after getTimeout without data.
-func (l *liveness) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := l.dialer.DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
+// newDialFunction returns an http.Transport.DialTLSContext that takes the first route on which TLS works. With
+// isMonitored, the connection's reads fail after getTimeout without data.
+func (l *liveness) newDialFunction(
+	tlsConfig *tls.Config, isMonitored bool,
+) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		config := cmp.Or(tlsConfig, new(tls.Config)).Clone()
+		host, _, _ := net.SplitHostPort(address)
+		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, host), []string{"h2"}
+		handshake := func(ctx context.Context, connection net.Conn, _ dialer.Route) (net.Conn, error) {
+			if isMonitored {
+				connection = &monitoredConnection{Conn: connection, node: l}
+			}
+			secured := tls.Client(connection, config)
+			return secured, secured.HandshakeContext(ctx)
+		}
+		return dialer.Establish(ctx, l.dialer, address, handshake)
 	}
-	return &monitoredConnection{Conn: connection, node: l}, nil
 }
 
 type monitoredConnection struct {

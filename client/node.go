@@ -49,7 +49,7 @@ func newTransport(tlsConfig *tls.Config, monitor *liveness, pingDelay time.Durat
 	return &http.Transport{
 		Protocols:          protocols,
 		TLSClientConfig:    tlsConfig.Clone(),
-		DialContext:        monitor.dial,
+		DialTLSContext:     monitor.newDialFunction(tlsConfig, true),
 		IdleConnTimeout:    idleConnectionTimeout,
 		DisableCompression: true,
 		// Without a limit, every call that finds no connection dials its own.

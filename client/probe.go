@@ -127,7 +127,7 @@ func (p *prober) probeWhileCallsAreOpen() {
 		}
 		// On a slow link the check queues behind an upload, so a second connection decides. Its timeout covers the handshakes.
 		calls, second := p.listCalls(), p.transport.Clone()
-		second.DialContext, second.DisableKeepAlives = p.liveness.dialer.DialContext, true
+		second.DialTLSContext, second.DisableKeepAlives = p.liveness.newDialFunction(second.TLSClientConfig, false), true
 		if len(calls) > 0 && !p.checkHealth(second, 2*timeout) && isSilent() && p.lifetime.Err() == nil {
 			p.failCalls(calls)
 		}

@@ -1,4 +1,5 @@
-// Package dialer opens TCP connections on networks where a name server or one of a host's addresses may be down.
+// Package dialer opens TCP connections on networks where a name server or one of a host's addresses may be down, or
+// where a path may drop large packets.
 //
 // net.Dialer has one timeout for resolution and all addresses together. A value that is short enough for failover
 // then never reaches the second name server or the second address.
@@ -12,6 +13,7 @@ import (
 	"net/netip"
 	"net/url"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -20,8 +22,6 @@ import (
 const (
 	// lookupTimeout covers three name servers, each tried twice for 5 s, which are the defaults of resolv.conf.
 	lookupTimeout = 30 * time.Second
-	// attemptDelay separates the attempts on a host's addresses, as RFC 8305 recommends.
-	attemptDelay = 250 * time.Millisecond
 	// refreshTimeout is how long a dial waits for a lookup before it uses the host's previous addresses.
 	refreshTimeout = 250 * time.Millisecond
 )
@@ -43,31 +43,26 @@ type Dialer struct {
 }
 
 // DialContext returns a *net.TCPConn. Its signature is that of http.Transport.DialContext.
-func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	if d.Proxy != nil {
-		return d.dialThroughProxy(ctx, network, address)
-	}
-	return d.dialDirectly(ctx, network, address)
+func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	return Establish(ctx, d, address, func(_ context.Context, connection net.Conn, _ Route) (net.Conn, error) {
+		return connection, nil
+	})
 }
 
-func (d *Dialer) dialDirectly(ctx context.Context, network, address string) (net.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	if host == "" {
-		return d.connect(ctx, network, address)
-	}
-	hostAddresses, err := d.Resolve(ctx, host)
-	if err != nil {
-		return nil, err
-	}
-	return d.connectToFirst(ctx, network, hostAddresses, port)
+// HasSeveralAddresses reports whether the last lookup for a dial of address has returned more than one.
+func (d *Dialer) HasSeveralAddresses(address string) bool {
+	host, _, _ := net.SplitHostPort(d.getFirstHop(address))
+	stored, _ := d.lastAddresses.Load(host)
+	addresses, _ := stored.([]netip.Addr)
+	return len(addresses) > 1
 }
 
 // Resolve returns the addresses of host, or its previous addresses if the lookup is slow or fails. A lookup
 // continues after ctx ends, so a caller that retries with a short deadline eventually gets its result.
 func (d *Dialer) Resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	if host == "" { // the local system, as in net.Dial
+		return []netip.Addr{netip.IPv4Unspecified()}, nil
+	}
 	literal, err := netip.ParseAddr(host)
 	if err == nil {
 		return []netip.Addr{literal}, nil
@@ -117,48 +112,18 @@ func (d *Dialer) lookUpHost(ctx context.Context, host string) (addresses []netip
 	return addresses, nil
 }
 
-// connectToFirst starts an attempt on the next address when one fails or attemptDelay passes, and returns the first
-// connection.
-func (d *Dialer) connectToFirst(
-	ctx context.Context, network string, addresses []netip.Addr, port string,
-) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connections := make(chan net.Conn)
-	failures := make(chan error, len(addresses))
-	attempt := func(address netip.Addr) {
-		connection, err := d.connect(ctx, network, net.JoinHostPort(address.Unmap().String(), port))
-		if err != nil {
-			failures <- err
-			return
-		}
-		select {
-		case connections <- connection:
-		case <-ctx.Done():
-			_ = connection.Close()
-			failures <- ctx.Err()
-		}
-	}
-	var errs []error
-	for startedCount := 0; len(errs) < len(addresses); {
-		var nextAttempt <-chan time.Time
-		if startedCount < len(addresses) {
-			go attempt(addresses[startedCount])
-			startedCount++
-			nextAttempt = time.After(attemptDelay)
-		}
-		select {
-		case connection := <-connections:
-			return connection, nil
-		case err := <-failures:
-			errs = append(errs, err)
-		case <-nextAttempt:
-		}
-	}
-	return nil, errors.Join(errs...)
-}
-
-func (d *Dialer) connect(ctx context.Context, network, address string) (net.Conn, error) {
+// open connects to port on route, and through the proxy there, if there is one, to target.
+func (d *Dialer) open(ctx context.Context, route Route, port, target string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: d.ConnectTimeout, KeepAlive: d.KeepAlive}
-	return dialer.DialContext(ctx, network, address)
+	if route.SegmentBytes > 0 {
+		dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+			controlErr := raw.Control(func(descriptor uintptr) { err = limitSegments(descriptor, route.SegmentBytes) })
+			return errors.Join(controlErr, err)
+		}
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(route.Address.String(), port))
+	if err == nil && d.Proxy != nil {
+		err = d.openTunnel(ctx, connection, target)
+	}
+	return connection, d.describeError(err)
 }

@@ -39,11 +39,24 @@ func ParseProxy(text string) (*url.URL, error) {
 	return parsed, nil
 }
 
-func (d *Dialer) dialThroughProxy(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := d.dialDirectly(ctx, network, d.Proxy.Host)
-	if err != nil {
-		return nil, fmt.Errorf("proxy %s: %w", d.Proxy.Host, err)
+// getFirstHop returns the address to which a dial of address opens its TCP connection.
+func (d *Dialer) getFirstHop(address string) string {
+	if d.Proxy != nil {
+		return d.Proxy.Host
 	}
+	return address
+}
+
+// describeError names the proxy in an error of the first hop.
+func (d *Dialer) describeError(err error) error {
+	if err != nil && d.Proxy != nil {
+		return fmt.Errorf("proxy %s: %w", d.Proxy.Host, err)
+	}
+	return err
+}
+
+// openTunnel closes connection if it fails.
+func (d *Dialer) openTunnel(ctx context.Context, connection net.Conn, address string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, tunnelTimeout)
 	defer cancel()
 	disarmTimeout := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
@@ -57,9 +70,9 @@ func (d *Dialer) dialThroughProxy(ctx context.Context, network, address string) 
 	}
 	if err != nil {
 		_ = connection.Close()
-		return nil, fmt.Errorf("proxy %s: tunnel to %s: %w", d.Proxy.Host, address, err)
+		return fmt.Errorf("tunnel to %s: %w", address, err)
 	}
-	return connection, nil
+	return nil
 }
 
 // openConnection is a proxy.Dialer that returns a connection that is already open.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/dialer"
 )
 
 const (
@@ -35,7 +36,7 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint, address strin
 		if t.isReplaced.Load() && key.peer.Member != t.options.Self.Member {
 			backoff = maxBackoff
 		} else if l, err := t.dial(ctx, key, address); err == nil {
-			t.serveLink(l)
+			t.serveDialedLink(ctx, l, address)
 			// A link that closes at once does not reset the backoff.
 			if time.Since(l.openedAt) > maxBackoff {
 				backoff = minBackoff
@@ -56,16 +57,48 @@ func (t *Transport) dial(ctx context.Context, key endpoint, address string) (*li
 	return t.connect(ctx, &handshake{dialed: &key}, address)
 }
 
-func (t *Transport) connect(ctx context.Context, h *handshake, address string) (*link, error) {
-	selected := &t.peerDialer
-	if h.dialed.peer.Member == t.options.Self.Member {
-		selected = &t.siblingDialer
+func (t *Transport) selectDialer(key endpoint) *dialer.Dialer {
+	if key.peer.Member == t.options.Self.Member {
+		return &t.siblingDialer
 	}
-	connection, err := selected.DialContext(ctx, "tcp", address)
+	return &t.peerDialer
+}
+
+// connect begins a copy of h on each route that the dialer tries, and finishes the first that works as h.
+func (t *Transport) connect(ctx context.Context, h *handshake, address string) (*link, error) {
+	h.transport = t
+	template := *h
+	begin := func(ctx context.Context, connection net.Conn, route dialer.Route) (*handshake, error) {
+		attempt := template
+		attempt.route = route
+		if attempt.isBetter != nil && !attempt.isBetter(route, 0) {
+			return nil, errNoImprovement
+		}
+		err := attempt.begin(ctx, connection)
+		if err == nil && attempt.isBetter != nil && !attempt.isBetter(route, attempt.roundTrip) {
+			return nil, errNoImprovement
+		}
+		return &attempt, err
+	}
+	chosen, err := dialer.Establish(ctx, t.selectDialer(*h.dialed), address, begin)
 	if err != nil {
 		return nil, err
 	}
-	return t.establishLink(ctx, connection, h)
+	*h = *chosen
+	return h.finish(ctx)
+}
+
+// accept returns the link of an accepted connection.
+func (t *Transport) accept(connection net.Conn, listener net.Listener) (*link, error) {
+	h := &handshake{transport: t, isAtSiblingListener: listener != t.options.Listener}
+	if err := h.begin(t.ctx, connection); err != nil {
+		return nil, err
+	}
+	l, err := h.finish(t.ctx)
+	if err == nil && h.refusal != nil {
+		return nil, t.runRefusedLink(l, h.refusal)
+	}
+	return l, err
 }
 
 func (t *Transport) acceptConnections(listener net.Listener) {
@@ -89,15 +122,11 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				_ = connection.Close()
 				return
 			}
-			h := &handshake{isAtSiblingListener: listener != t.options.Listener}
-			l, err := t.establishLink(t.ctx, connection, h)
-			if err == nil && h.refusal != nil {
-				err = t.runRefusedLink(l, h.refusal)
-			}
+			l, err := t.accept(connection, listener)
 			t.handshakes.remove(connection)
 			if err == nil {
 				t.serveLink(l)
-			} else if t.ctx.Err() == nil {
+			} else if t.ctx.Err() == nil && !errors.Is(err, errAbandoned) {
 				selectedLog := &failureLog
 				if errors.As(err, new(replacedCertificateError)) {
 					selectedLog = &replacementLog

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -21,7 +23,14 @@ const handshakeTimeout = 4 * time.Second
 // the dialer again, which gives each side one round-trip sample. A hello is
 // the network ID and one byte, which is 1 if the sender regards the link as standby.
 // Between siblings, the sender's big-endian process ID follows, except on the Documents channel.
+// From version 5, a big-endian 16-bit length and that much padding follow. The first two hellos so fill a TCP
+// segment, and a path that passes only small packets opens no link.
 const helloBytes = len(block.Hash{}) + 1
+
+// maxPaddingBytes exceeds a jumbo frame.
+const maxPaddingBytes = 10_000
+
+var errAbandoned = errors.New("the dialer has chosen another connection")
 
 // handshake is one connection on its way to becoming a link.
 type handshake struct {
@@ -30,6 +39,10 @@ type handshake struct {
 	isAtSiblingListener bool
 	certificate         *tls.Certificate
 	tls                 *tls.Conn
+	socket              *socket
+	route               dialer.Route
+	// isBetter, unless it is nil, selects the routes of a dial, by their round trip once that is measured.
+	isBetter func(route dialer.Route, roundTrip time.Duration) bool
 	// offeredProtocols are the ALPN names of an accepted connection.
 	offeredProtocols []string
 	// queriedBinding is the connection that a Callback asks about, and callbackFlags the answer.
@@ -49,56 +62,69 @@ type handshake struct {
 	refusal       error
 	isPeerStandby bool
 	peerProcessID uint64
+	sentAt        time.Time
 	roundTrip     time.Duration
 }
 
-// establishLink authenticates connection, and closes it on failure.
-func (t *Transport) establishLink(ctx context.Context, connection net.Conn, h *handshake) (l *link, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+// runStep runs a step of the handshake within handshakeTimeout, and closes connection if that fails.
+func (h *handshake) runStep(ctx context.Context, connection net.Conn, step func(context.Context) error) error {
+	stepContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	disarmTimeout := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	defer func() {
-		if !disarmTimeout() {
-			l, err = nil, fmt.Errorf("handshake: %w", ctx.Err())
+	disarmTimeout := context.AfterFunc(stepContext, func() { _ = connection.Close() })
+	err := step(stepContext)
+	if !disarmTimeout() {
+		err = fmt.Errorf("handshake: %w", stepContext.Err())
+	}
+	if err != nil {
+		_ = connection.Close()
+		if ctx.Err() == nil && !errors.Is(err, errAbandoned) {
+			h.transport.options.Counters.FailedHandshakes.Add(1)
 		}
-		if err != nil {
-			t.options.Counters.FailedHandshakes.Add(1)
-			_ = connection.Close()
-		}
-	}()
+	}
+	return err
+}
 
-	socket, err := newSocket(connection)
+// begin authenticates connection and exchanges the first two hellos, which have no effect at either end.
+func (h *handshake) begin(ctx context.Context, connection net.Conn) error {
+	return h.runStep(ctx, connection, func(ctx context.Context) (err error) {
+		if h.socket, err = newSocket(connection); err != nil {
+			return err
+		}
+		h.certificate = h.transport.options.Certificate()
+		if h.dialed != nil {
+			h.tls = tls.Client(h.socket, h.buildTLSConfig(h.dialed.channel))
+		} else {
+			h.tls = tls.Server(h.socket, h.buildTLSConfig(listedChannels...))
+		}
+		if err := h.tls.HandshakeContext(ctx); err != nil {
+			return fmt.Errorf("TLS handshake: %w", h.explainVersionMismatch(err))
+		}
+		if err := h.exchangeHellos(ctx); err != nil {
+			return fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
+		}
+		return nil
+	})
+}
+
+// finish follows begin. The dialer calls it only for the connection that it has chosen.
+func (h *handshake) finish(ctx context.Context) (*link, error) {
+	err := h.runStep(ctx, h.socket, func(context.Context) error {
+		err := h.exchangeLastHello()
+		if err == nil && h.endpoint.channel == Callback {
+			err = h.exchangeCallback()
+		} else if err == nil && h.endpoint.channel == Certificates {
+			err = h.exchangeCertificate()
+		}
+		if err == nil && !isSameCertificate(h.certificate, h.transport.options.Certificate()) {
+			return errRenewed
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	h.transport = t
-	h.certificate = t.options.Certificate()
-	if h.dialed != nil {
-		h.tls = tls.Client(socket, h.buildTLSConfig(h.dialed.channel))
-	} else {
-		h.tls = tls.Server(socket, h.buildTLSConfig(listedChannels...))
-	}
-	if err := h.tls.HandshakeContext(ctx); err != nil {
-		return nil, fmt.Errorf("TLS handshake: %w", h.explainVersionMismatch(err))
-	}
-	if err := h.exchangeHellos(ctx); err != nil {
-		return nil, fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
-	}
-	switch h.endpoint.channel {
-	case Callback:
-		err = h.exchangeCallback()
-	case Certificates:
-		err = h.exchangeCertificate()
-	default:
-	}
-	if err != nil {
-		return nil, err
-	}
-	if !isSameCertificate(h.certificate, t.options.Certificate()) {
-		return nil, errRenewed
-	}
-	socket.startBuffering(t.selectTraffic(h.endpoint))
-	return newLink(h, socket), nil
+	h.socket.startBuffering(h.transport.selectTraffic(h.endpoint))
+	return newLink(h), nil
 }
 
 func (h *handshake) buildTLSConfig(channels ...Channel) *tls.Config {
@@ -210,21 +236,30 @@ func (h *handshake) exchangeHellos(ctx context.Context) error {
 		}
 		defer unregister()
 	}
-	sentAt := time.Now()
-	if err := h.writeHello(); err != nil {
+	h.sentAt = time.Now()
+	if err := h.writeHello(min(h.socket.getSegmentBytes(), maxPaddingBytes)); err != nil || h.dialed == nil {
 		return err
 	}
-	if err := h.readHello(); err != nil {
-		return err
-	}
-	h.roundTrip = time.Since(sentAt)
+	err := h.readHello()
+	h.roundTrip = time.Since(h.sentAt)
+	return err
+}
+
+func (h *handshake) exchangeLastHello() error {
 	if h.dialed != nil {
-		return h.writeHello()
+		return h.writeHello(0)
+	}
+	err := h.readHello()
+	h.roundTrip = time.Since(h.sentAt)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return fmt.Errorf("%w: %w", errAbandoned, err)
+	} else if err != nil {
+		return fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
 	}
 	return nil
 }
 
-func (h *handshake) writeHello() error {
+func (h *handshake) writeHello(paddingBytes int) error {
 	hello := make([]byte, helloBytes)
 	copy(hello, h.transport.options.NetworkID[:])
 	if h.target.IsStandby {
@@ -232,6 +267,9 @@ func (h *handshake) writeHello() error {
 	}
 	if h.hasProcessIDs() {
 		hello = binary.BigEndian.AppendUint64(hello, h.transport.processID)
+	}
+	if h.version >= protocol.V5 {
+		hello = append(binary.BigEndian.AppendUint16(hello, uint16(paddingBytes)), make([]byte, paddingBytes)...)
 	}
 	_, err := h.tls.Write(hello)
 	return err
@@ -247,9 +285,19 @@ func (h *handshake) readHello() error {
 	}
 	h.isPeerStandby = hello[helloBytes-1] == 1
 	if h.hasProcessIDs() {
-		return binary.Read(h.tls, binary.BigEndian, &h.peerProcessID)
+		if err := binary.Read(h.tls, binary.BigEndian, &h.peerProcessID); err != nil {
+			return err
+		}
 	}
-	return nil
+	if h.version < protocol.V5 {
+		return nil
+	}
+	var paddingBytes uint16
+	err := binary.Read(h.tls, binary.BigEndian, &paddingBytes)
+	if err == nil {
+		_, err = io.CopyN(io.Discard, h.tls, int64(paddingBytes))
+	}
+	return err
 }
 
 func (h *handshake) hasProcessIDs() bool {

@@ -72,6 +72,14 @@ func (k *keepalive) addSample(roundTrip time.Duration) {
 	k.lowestRoundTrip.Store(int64(slices.Min(k.samples)))
 }
 
+// getRecentRoundTrip returns the lowest of the last few samples.
+func (k *keepalive) getRecentRoundTrip() time.Duration {
+	const sampleCount = 4
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Min(k.samples[max(len(k.samples)-sampleCount, 0):])
+}
+
 func (l *link) RoundTrip() time.Duration { return time.Duration(l.keepalive.lowestRoundTrip.Load()) }
 
 // sendKeepalive queues a keepalive even under load, to keep measuring the round trip.

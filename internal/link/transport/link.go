@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -23,6 +24,7 @@ type link struct {
 	isUnverified bool
 	openedAt     time.Time
 	socket       *socket
+	route        dialer.Route // of a link that this node has dialed
 	tls          *tls.Conn
 
 	// ownCertificate is the one that this node has presented.
@@ -38,7 +40,7 @@ type link struct {
 	receiver receiver
 }
 
-func newLink(h *handshake, socket *socket) *link {
+func newLink(h *handshake) *link {
 	l := &link{
 		endpoint:     h.endpoint,
 		certificate:  h.tls.ConnectionState().PeerCertificates[0],
@@ -50,7 +52,8 @@ func newLink(h *handshake, socket *socket) *link {
 		// While two rosters differ, a link that either end relies on is primary.
 		isStandby: h.target.IsStandby && h.isPeerStandby,
 		openedAt:  time.Now(),
-		socket:    socket,
+		socket:    h.socket,
+		route:     h.route,
 		tls:       h.tls,
 
 		ownCertificate: h.certificate,

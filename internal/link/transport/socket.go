@@ -139,6 +139,14 @@ func (s *socket) hasUnreadBytes() bool {
 	return count > 0
 }
 
+// getSegmentBytes returns the size of a full TCP segment, or 0 if that is unknown.
+func (s *socket) getSegmentBytes() (byteCount int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		byteCount, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	})
+	return max(byteCount, 0)
+}
+
 // setReceiveThreshold sets how many bytes must be queued before the kernel reports the socket as readable. A
 // non-blocking read returns fewer too. A kernel that refuses costs only wake-ups.
 func (s *socket) setReceiveThreshold(byteCount int) {

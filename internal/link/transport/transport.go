@@ -282,6 +282,9 @@ func (t *Transport) serveLink(l *link) {
 	}
 	logger := t.options.Logger.With("channel", l.channel, "peer", l.peer.String())
 	logger.Info("link opened", "version", l.version, "standby", l.isStandby, "round_trip", l.RoundTrip().String())
+	if l.route.SegmentBytes > 0 {
+		logger.Warn("the path drops large packets; check its MTU", "segment_bytes", l.route.SegmentBytes)
+	}
 	handler := t.options.MeshHandler
 	if l.channel == Cluster {
 		handler = t.options.ClusterHandler
