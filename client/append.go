@@ -151,7 +151,7 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 
 // awaitResults ends the current attempt. With a record's retryable error it returns the results too.
 func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, error) {
-	if a.isHedged {
+	if a.isHedged && !a.isLarge() { // A second copy would share the links that delay the first.
 		a.hedgeIfOverdue(ctx)
 	}
 	if a.hedge != nil {

@@ -19,6 +19,7 @@ const (
 	// avoidDuration outlasts an election, during which followers still name a failed leader.
 	avoidDuration    = 2 * time.Second
 	maxAvoidDuration = 32 * time.Second
+	trialDuration    = 10 * time.Second
 	minBackoff       = 5 * time.Millisecond
 	maxBackoff       = 100 * time.Millisecond
 	// maxReadBackoff ends the exponential backoff of a read that every node has refused.

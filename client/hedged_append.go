@@ -16,9 +16,11 @@ const (
 	// and after appendHedgeFactor times the response time of the faster of the two nodes.
 	minAppendHedgeShare = 0.3
 	appendHedgeFactor   = 3
-	// hedgeBytesPerSecond gives the unanswered records of a stream time to cross 10 Mbit/s. It also keeps hedges from
-	// doubling a load that is itself the cause of the delay.
-	hedgeBytesPerSecond = 10_000_000 / 8
+	// trialHedgeDivisor shortens that delay at a node that has been slow before, so that trying it again costs little.
+	trialHedgeDivisor = 8
+	// hedgeBytesPerSecond gives the unanswered records of a stream time to reach two followers at 10 Mbit/s. It also
+	// keeps hedges from doubling a load that is itself the cause of the delay.
+	hedgeBytesPerSecond = 4_000_000 / 8
 	// responseTimeLifetime is how long a response time describes a node that gets no appends.
 	responseTimeLifetime = 10 * time.Second
 	// resumeDelay lets a client that has itself stalled read the responses that have arrived meanwhile.
@@ -102,7 +104,11 @@ func (t *appendAttempt) waitFor(ctx context.Context, timeout time.Duration) bool
 // hedgeIfOverdue returns once the attempt or ctx has ended, or the records are on their way to a second node.
 func (a *appendCall) hedgeIfOverdue(ctx context.Context) {
 	c, attempt := a.retry.client, a.attempt
-	dueAt := attempt.startedAt.Add(c.getMinAppendHedgeDelay())
+	minDelay := c.getMinAppendHedgeDelay()
+	if c.nodes[attempt.nodeIndex].isOnTrial(attempt.startedAt) {
+		minDelay /= trialHedgeDivisor
+	}
+	dueAt := attempt.startedAt.Add(minDelay)
 	for !attempt.waitFor(ctx, time.Until(dueAt)) && ctx.Err() == nil {
 		now := time.Now()
 		if now.Sub(dueAt) > resumeDelay && attempt.waitFor(ctx, resumeDelay) {
@@ -115,7 +121,7 @@ func (a *appendCall) hedgeIfOverdue(ctx context.Context) {
 		responseTime := min(
 			c.nodes[attempt.nodeIndex].appendTimer.getResponseTime(), c.nodes[otherIndex].appendTimer.getResponseTime())
 		transferTime := time.Duration(attempt.queuedBytes) * time.Second / hedgeBytesPerSecond
-		dueAt = attempt.startedAt.Add(max(c.getMinAppendHedgeDelay(), appendHedgeFactor*responseTime) + transferTime)
+		dueAt = attempt.startedAt.Add(max(minDelay, appendHedgeFactor*responseTime) + transferTime)
 		if !now.Before(dueAt) {
 			a.hedge = a.startAttempt(otherIndex)
 			return

@@ -123,8 +123,8 @@ func TestSlowNodeIsAvoidedTwiceAsLongEachTime(t *testing.T) {
 		}
 		slow.avoidUntil.Store(time.Now().UnixNano())
 	}
-	slow.avoidUntil.Store(time.Now().Add(-time.Minute).UnixNano())
+	slow.trialEnd.Store(new(time.Now()))
 	if slow.avoidLonger(); slow.slowDuration != avoidDuration {
-		t.Errorf("after a minute of service, the node is avoided for %v, expected %v", slow.slowDuration, avoidDuration)
+		t.Errorf("after its trial, the node is avoided for %v, expected %v", slow.slowDuration, avoidDuration)
 	}
 }

@@ -57,11 +57,16 @@ func newLivenesses(nodeCount int, baseTimeout time.Duration) []*liveness {
 // getTimeout returns how long the node may be silent. If every node has timed out, the network is the
 // likelier cause, and the timeout doubles. While one has not, failover stays fast.
 func (l *liveness) getTimeout() time.Duration {
-	doublingCount := maxTimeoutDoublings
+	return l.baseTimeout<<l.countCommonTimeouts() + 2*l.getRoundTrip()
+}
+
+// countCommonTimeouts returns how often every node has recently timed out, up to maxTimeoutDoublings.
+func (l *liveness) countCommonTimeouts() int {
+	count := maxTimeoutDoublings
 	for _, sibling := range l.siblings {
-		doublingCount = min(doublingCount, sibling.countTimeouts(0))
+		count = min(count, sibling.countTimeouts(0))
 	}
-	return l.baseTimeout<<doublingCount + 2*l.getRoundTrip()
+	return count
 }
 
 func (l *liveness) getRoundTrip() time.Duration { return time.Duration(l.roundTrip.Load()) }
@@ -105,6 +110,13 @@ func (l *liveness) newDialFunction(
 			}
 			secured := tls.Client(connection, config)
 			return secured, secured.HandshakeContext(ctx)
+		}
+		// An MTU black hole on every path can pass a TLS handshake, which has no jumbo frames.
+		if l.countCommonTimeouts() > 1 {
+			connection, err := dialer.EstablishReduced(ctx, l.dialer, address, handshake)
+			if !errors.Is(err, errors.ErrUnsupported) {
+				return connection, err
+			}
 		}
 		return dialer.Establish(ctx, l.dialer, address, handshake)
 	}

@@ -35,6 +35,7 @@ type node struct {
 	appendTimer responseTimer
 	// spreadCallCount counts the attempts in progress of spreadProcedures.
 	spreadCallCount atomic.Int32
+	trialEnd        atomic.Pointer[time.Time]
 
 	mutex                 sync.Mutex
 	appends, largeAppends *appendStream
@@ -95,9 +96,13 @@ func (n *node) recordFailure(ctx context.Context, failure error) {
 	}
 }
 
-func (n *node) avoid() { n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano()) }
+func (n *node) avoid() {
+	if end := time.Now().Add(avoidDuration); !n.isAvoided(end) {
+		n.avoidUntil.Store(end.UnixNano())
+	}
+}
 
-// avoidLonger doubles the time for which the node is avoided, unless it has served as long since the last time.
+// avoidLonger doubles the time for which the node is avoided, unless it has passed its last trial.
 func (n *node) avoidLonger() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -105,11 +110,18 @@ func (n *node) avoidLonger() {
 	if n.isAvoided(now) {
 		return
 	}
-	if now.Sub(time.Unix(0, n.avoidUntil.Load())) > n.slowDuration {
+	if !n.isOnTrial(now) {
 		n.slowDuration = 0
 	}
 	n.slowDuration = min(max(2*n.slowDuration, avoidDuration), maxAvoidDuration)
 	n.avoidUntil.Store(now.Add(n.slowDuration).UnixNano())
+	n.trialEnd.Store(new(now.Add(n.slowDuration + trialDuration)))
+}
+
+// isOnTrial reports that the node has been slow, and has not served for trialDuration since.
+func (n *node) isOnTrial(now time.Time) bool {
+	end := n.trialEnd.Load()
+	return end != nil && now.Before(*end)
 }
 
 // isAvoided disregards an end that a step back of the wall clock has put far ahead.

@@ -33,16 +33,25 @@ type Handshake[T any] func(ctx context.Context, connection net.Conn, route Route
 // Establish returns the result of the first handshake that succeeds on any route to address, and closes the
 // connections of the others. A TCP handshake alone proves little: it has only small packets, and a load balancer or
 // the kernel of a paused process completes it. Handshakes run concurrently.
-func Establish[T any](ctx context.Context, d *Dialer, address string, handshake Handshake[T]) (result T, _ error) {
-	host, port, err := net.SplitHostPort(d.getFirstHop(address))
+func Establish[T any](ctx context.Context, d *Dialer, address string, handshake Handshake[T]) (T, error) {
+	return race[T]{dialer: d, target: address, sizes: segmentSizes, handshake: handshake}.run(ctx)
+}
+
+// EstablishReduced is Establish without the default segments, for a caller whose handshake is too small to test them.
+func EstablishReduced[T any](ctx context.Context, d *Dialer, address string, handshake Handshake[T]) (T, error) {
+	return race[T]{dialer: d, target: address, sizes: segmentSizes[1:], handshake: handshake}.run(ctx)
+}
+
+func (r race[T]) run(ctx context.Context) (result T, _ error) {
+	host, port, err := net.SplitHostPort(r.dialer.getFirstHop(r.target))
 	if err != nil {
 		return result, err
 	}
-	addresses, err := d.Resolve(ctx, host)
+	addresses, err := r.dialer.Resolve(ctx, host)
 	if err != nil {
-		return result, d.describeError(err)
+		return result, r.dialer.describeError(err)
 	}
-	r := race[T]{dialer: d, target: address, port: port, handshake: handshake}
+	r.port = port
 	winner := r.tryAddresses(ctx, addresses)
 	return winner.result, winner.err
 }
@@ -50,6 +59,7 @@ func Establish[T any](ctx context.Context, d *Dialer, address string, handshake 
 type race[T any] struct {
 	dialer       *Dialer
 	target, port string
+	sizes        []int
 	handshake    Handshake[T]
 }
 
@@ -87,7 +97,7 @@ func (r race[T]) tryAddresses(ctx context.Context, addresses []netip.Addr) outco
 		var nextAttempt <-chan time.Time
 		if startedCount < len(addresses) {
 			address := addresses[startedCount].Unmap()
-			startAttempt(ctx, outcomes, func() outcome[T] { return r.trySegmentSizes(ctx, address, segmentSizes) })
+			startAttempt(ctx, outcomes, func() outcome[T] { return r.trySegmentSizes(ctx, address, r.sizes) })
 			startedCount++
 			nextAttempt = time.After(attemptDelay)
 		}
@@ -117,7 +127,7 @@ func (r race[T]) trySegmentSizes(ctx context.Context, address netip.Addr, sizes 
 	own, reduced := make(chan outcome[T]), make(chan outcome[T])
 	startAttempt(ctx, own, func() outcome[T] { return r.runHandshake(ctx, connection, route) })
 	var reduceAt, settleAt <-chan time.Time
-	if route.SegmentBytes == 0 {
+	if len(sizes) == len(r.sizes) {
 		reduceAt = time.After(reductionDelay)
 	} else if len(sizes) > 1 {
 		reduceAt = time.After(attemptDelay)

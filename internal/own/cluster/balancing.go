@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	slowLeaderFactor = 2
 	// Below minSlowLeaderDelay a transfer costs more than it gains. See journal/roofline.md.
 	minSlowLeaderDelay = 5 * time.Millisecond
+	// Over paths with maxTransferDelay, no follower would get the whole log before the library ends the transfer.
+	maxTransferDelay = quorumTicks * TickInterval / 2
 	// It yields after slowLeaderTicks.
 	slowLeaderTicks = 10
 	// A leader yields to a follower that has reached the third node for unreachedTicks while it has not. That exceeds
@@ -35,13 +38,19 @@ const (
 	backoffDecayTicks = uint64(10 * time.Minute / TickInterval)
 )
 
+const slowPathsReason = "its siblings have a faster path to each other"
+
 // balancer moves leadership away from a slow node, since a block is visible only when the slowest node has it, and from
-// one that cannot publish or witness, or reach a follower. See journal/append-rounds.md.
+// one that has only slow paths, or cannot publish or witness, or reach a follower. See journal/append-rounds.md and
+// journal/half-broken-paths.md.
 type balancer struct {
 	*Options
 	consensus *consensus
 	election  *election
+	// abdicate ends the leadership without a transfer.
+	abdicate func(reason string)
 
+	cost           leadingCost
 	slowTicks      int
 	unreachedTicks int
 	// slowYieldCount and unreadyYieldCount double the wait for a yield of their own kind.
@@ -70,7 +79,7 @@ func (b *balancer) sendReport(leader *sibling) {
 
 // estimateResponseTime returns how long the follower takes to acknowledge an entry.
 func (peer *sibling) estimateResponseTime() time.Duration {
-	return peer.link.RoundTrip() + peer.follower.report.ProcessingDelay + peer.follower.report.SyncDuration
+	return peer.path.delay + peer.follower.report.ProcessingDelay + peer.follower.report.SyncDuration
 }
 
 // listResponsiveFollowers returns a leader's followers that have a current report and take new entries at once, the
@@ -98,8 +107,20 @@ func (c *consensus) findFastestFollower() *sibling {
 	return nil
 }
 
-func isSlower(leaderDelay, followerDelay time.Duration) bool {
-	return followerDelay < SaturatedDelay && leaderDelay >= max(minSlowLeaderDelay, slowLeaderFactor*followerDelay)
+// describeSlowness says why successor would lead much better than this node, which is ready, or returns "".
+func (b *balancer) describeSlowness(ownDelay time.Duration, successor *sibling) string {
+	report, quorumDelay := &successor.follower.report, b.consensus.siblings.getQuorumDelay()
+	isMachineSlow := b.cost.isMachineSlow(ownDelay, report.ProcessingDelay)
+	switch {
+	case b.compareReach(successor) < 0:
+		return ""
+	case b.consensus.siblings.isThirdPathMuchFaster(ownDelay):
+		return slowPathsReason
+	case isMachineSlow && !isMuchSlower(successor.path.delay, quorumDelay):
+		return "a sibling is faster"
+	default:
+		return ""
+	}
 }
 
 // compareReach is positive if only follower has a link to the third node, and negative if only the leader has.
@@ -137,16 +158,22 @@ func (b *balancer) tick() {
 		b.slowYieldCount, b.unreadyYieldCount = max(b.slowYieldCount-1, 0), max(b.unreadyYieldCount-1, 0)
 	}
 	ownDelay, isAvailable := b.Application.GetLoad()
-	successor := b.consensus.findFastestFollower()
+	_, appliedOffset := b.Application.GetApplied()
+	b.cost.tick(b.Application.GetHead().Sequence, appliedOffset, b.Executor.Now(), b.consensus.isLeader())
+	successor, reason := b.consensus.findFastestFollower(), ""
 	b.yieldToReachThird(successor)
-	if successor == nil ||
-		isAvailable && (!isSlower(ownDelay, successor.follower.report.ProcessingDelay) || b.compareReach(successor) < 0) {
+	if successor != nil {
+		reason = b.describeSlowness(ownDelay, successor)
+	}
+	isCongested := b.consensus.isLeader() && b.consensus.siblings.getQuorumDelay() >= maxTransferDelay &&
+		b.consensus.siblings.isThirdPathMuchFaster(ownDelay)
+	if !isCongested && (successor == nil || isAvailable && reason == "") {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}
 	b.slowTicks++
 	b.lastSlowTick = b.Executor.TickCount()
-	yieldCount, reason := &b.slowYieldCount, "a sibling is faster"
+	yieldCount := &b.slowYieldCount
 	if !b.Application.HasKeyAndSpace() {
 		yieldCount, reason = new(0), "it has no usable signing key, or is low on disk space" // Leading causes neither.
 	} else if !isAvailable {
@@ -157,5 +184,21 @@ func (b *balancer) tick() {
 	}
 	b.slowTicks = 0
 	*yieldCount = min(*yieldCount+1, maxYieldBackoff)
-	b.election.startTransfer(successor, reason)
+	if isCongested {
+		b.abdicate(slowPathsReason)
+	} else {
+		b.election.startTransfer(successor, reason)
+	}
+}
+
+// abdicate leaves the election to the followers. It closes the links, whose queues would keep them waiting for entries.
+func (n *Node) abdicate(reason string) {
+	n.options.Logger.Warn("the leader steps down", "reason", reason)
+	n.election.abstentionTicks = abstentionTicks
+	n.consensus.raiseTerm(n.siblings[0], n.consensus.term+1)
+	for _, peer := range n.siblings {
+		if peer.link != nil {
+			n.closeLink(peer, errors.New("the leader steps down, because "+reason))
+		}
+	}
 }

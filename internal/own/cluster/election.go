@@ -34,6 +34,8 @@ const (
 	maxWriteTicks     = 20
 	// maxElectionBackoff bounds the doublings of an election's timeout, at more than two fsyncs of maxWriteTicks.
 	maxElectionBackoff = 4
+	// abstentionTicks is how long a node that has abdicated does not campaign, which its longer log would win.
+	abstentionTicks = 20
 	// noticeTicks is how long a SilenceNotice holds. The leader repeats it at each tick.
 	noticeTicks = 2
 	// disconnectDelay gives the other follower time to see its link close too.
@@ -53,6 +55,7 @@ type election struct {
 	// leaderlessTermCount counts the terms with a vote of this node since the last that had a leader.
 	leaderlessTermCount int
 	hasResigned         bool
+	abstentionTicks     int
 	// isLeaderSuspected is set from suspectLeader until the node has a leader again.
 	isLeaderSuspected bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
@@ -89,7 +92,7 @@ func (e *election) handleSilenceNotice(peer *sibling) {
 func (e *election) needsBootstrap() bool { return e.Log.Last().Index == 0 && !e.Bootstrap }
 
 func (e *election) mayCampaign() bool {
-	return e.recovery.isComplete && !e.needsBootstrap() && !e.hasResigned &&
+	return e.recovery.isComplete && !e.needsBootstrap() && !e.hasResigned && e.abstentionTicks == 0 &&
 		e.Application.MayLead() && e.consensus.getWriteTicks() < hangingWriteTicks
 }
 
@@ -139,6 +142,7 @@ func (e *election) startCampaign() {
 
 func (e *election) tick() {
 	e.silentTicks++
+	e.abstentionTicks = max(e.abstentionTicks-1, 0)
 	e.countSiblingSilence()
 	if e.silentTicks == maxSilentTicks {
 		e.Application.HandleUnavailable()

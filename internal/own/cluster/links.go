@@ -54,6 +54,7 @@ type session struct {
 	isAdmitted bool
 	follower   followerState
 	staged     incomingStages
+	path       path
 	// silentTicks count from its last message, while it leads or follows this node.
 	silentTicks int
 	// confirmedLast is the last entry in its latest answer to this node's recovery, or nil if that was unconfirmed.
@@ -242,6 +243,9 @@ func (n *Node) Flush() {
 		n.progress.attach(peer)
 		peer.isFlushDue, peer.flushedAt = false, n.options.Executor.Now()
 		peer.hasBatchedEntries = false
+		if peer.outgoing.Size() >= largeFlushBytes {
+			n.siblings.recordLargeTransfer()
+		}
 		queuedBytes, _ := peer.link.QueuedBytes()
 		if queuedBytes > clusterwire.MaxMessageBytes {
 			n.closeLink(peer, fmt.Errorf("%d bytes are queued for node %d", queuedBytes, peer.nodeIndex))

@@ -20,6 +20,7 @@
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
 //	balancing.go   a slow leader yields
 //	staging.go     a large content reaches the followers before its entry
+//	paths.go       the delay of each path between the nodes is measured
 //	pacing.go      overlapping requests share an entry
 //
 // A Node is deterministic. Its methods run on its Executor unless they say otherwise.
@@ -143,6 +144,7 @@ type Node struct {
 	recovery  *recovery
 	election  *election
 	monitor   *leaderMonitor
+	paths     *pathMonitor
 	progress  *progressExchange
 	lag       *lagMonitor
 	barriers  *barriers
@@ -193,6 +195,7 @@ func Open(options Options) (*Node, error) {
 	n.monitor = &leaderMonitor{
 		Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election, isLeader: n.IsLeader,
 	}
+	n.paths = &pathMonitor{Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.barriers = &barriers{
@@ -204,7 +207,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.lag = &lagMonitor{executor: options.Executor, barriers: n.barriers, election: n.election, isLagging: true}
 	n.pacer = &pacer{executor: options.Executor}
-	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election}
+	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election, abdicate: n.abdicate}
 	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
@@ -382,6 +385,7 @@ func (n *Node) Tick() {
 	n.recordPartialFrames()
 	n.election.tick()
 	n.monitor.tick()
+	n.paths.tick()
 	n.pairing.tick()
 	n.stopping.tick()
 	n.batcher.tick(n.consensus.listResponsiveFollowers())
@@ -473,6 +477,10 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	}
 	if report, isReport := message.(*clusterwire.Finalization); isReport {
 		n.handleFinalization(peer, report)
+		return nil
+	}
+	if probe, isProbe := message.(*clusterwire.PathProbe); isProbe {
+		n.paths.handleProbe(peer, probe)
 		return nil
 	}
 	if content, isContent := message.(*clusterwire.StagedContent); isContent {
@@ -608,6 +616,7 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 	case raftpb.MsgPreVoteResp:
 		return n.election.admitPreVote(message), nil
 	case raftpb.MsgTimeoutNow:
+		n.balancer.cost.unsettledTicks = settlingTicks
 		return n.election.mayCampaign(), nil
 	default:
 	}

@@ -59,6 +59,7 @@ var prototypes = []Message{
 	&DerivedState{},
 	&StagedContent{}, &StagingReceipt{}, &StagedAppend{},
 	&ProposalRefusal{},
+	&PathProbe{},
 }
 
 const version4TypeCount = 32
@@ -245,6 +246,13 @@ func (m *DelayReport) code(c *binenc.Codec) {
 	binenc.CodeNumber(c, &m.ProcessingDelay, MaxDuration, "processing delay")
 	binenc.CodeNumber(c, &m.SyncDuration, MaxDuration, "sync duration")
 	c.CodeBool(&m.ReachesThird)
+}
+
+func (m *PathProbe) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Serial)
+	c.CodeBool(&m.IsAnswer)
+	c.CodeBool(&m.IsComparisonDue)
+	binenc.CodeNumber(c, &m.ThirdDelay, MaxDuration, "delay to the third node")
 }
 
 func (m *RecoveryQuery) code(c *binenc.Codec) {

@@ -352,3 +352,13 @@ type DelayReport struct {
 	// ReachesThird reports that the sender has a link to the third node, and that its fsync has not hung lately.
 	ReachesThird bool
 }
+
+// PathProbe measures a round trip. The receiver returns Serial with IsAnswer set.
+type PathProbe struct {
+	Serial   uint64
+	IsAnswer bool
+	// IsComparisonDue asks a follower to measure its path to the other follower.
+	IsComparisonDue bool
+	// ThirdDelay is that measurement, in the answer of a follower that could lead. Otherwise it is 0.
+	ThirdDelay time.Duration
+}

@@ -81,6 +81,7 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 			ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
 		return nil
 	}
+	contentBytes := size
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}
@@ -88,6 +89,7 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 	if request == nil {
 		return nil
 	}
+	request.contentBytes = int64(contentBytes)
 	batch := &appendBatch{
 		operation: request,
 		records:   make([]appendRecord, len(requests)),

@@ -155,9 +155,14 @@ func TestLeadershipDoesNotCircleWhenLeadingMakesANodeSlow(t *testing.T) {
 			}
 		}
 	})
-	c.clock.RunFor(10 * time.Minute)
-	if count := c.nodes[0].Status().Counters.LeaderChanges; count < 3 || count > 25 {
-		t.Errorf("the leader changed %d times in 10 minutes, expected 3 to 25", count)
+	earlierCount := c.nodes[0].Status().Counters.LeaderChanges
+	c.clock.RunFor(time.Minute)
+	if count := c.nodes[0].Status().Counters.LeaderChanges - earlierCount; count != 1 {
+		t.Errorf("the leader changed %d times in the first minute, expected 1", count)
+	}
+	c.clock.RunFor(9 * time.Minute)
+	if count := c.nodes[0].Status().Counters.LeaderChanges - earlierCount; count < 3 || count > 8 {
+		t.Errorf("the leader changed %d times in 10 minutes, expected 3 to 8", count)
 	}
 }
 

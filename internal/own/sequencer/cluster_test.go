@@ -63,6 +63,8 @@ type cluster struct {
 	frameCount   int
 	onFrame      func(frame []byte)
 	pushedIDs    []block.ID
+	// getAddedDelay, unless it is nil, returns what a frame takes beyond siblingDelay.
+	getAddedDelay func(from, to network.Peer) time.Duration
 	// siblingDelay is the one-way delay of a link.
 	siblingDelay time.Duration
 	// releasedNode, unless it is nil, has only the protocol of the previous release.
@@ -103,7 +105,7 @@ func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *clus
 	c.random, c.member = c.clock.NewRandom(), c.consortium.Members[0]
 	c.siblingDelay = 250 * time.Microsecond
 	c.links = simnet.New(c.clock, simnet.Options{
-		Delay: func(_, _ network.Peer) time.Duration { return c.siblingDelay },
+		Delay: c.getDelay,
 		GetVersion: func(peer network.Peer) protocol.Version {
 			if c.nodes[peer.NodeIndex] == c.releasedNode {
 				return protocol.V4
@@ -132,6 +134,14 @@ func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *clus
 		}
 	})
 	return c
+}
+
+func (c *cluster) getDelay(from, to network.Peer) time.Duration {
+	delay := c.siblingDelay
+	if c.getAddedDelay != nil {
+		delay += c.getAddedDelay(from, to)
+	}
+	return delay
 }
 
 func startCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *cluster {

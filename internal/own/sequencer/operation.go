@@ -12,6 +12,9 @@ import (
 
 const (
 	requestTimeout = 5 * time.Second
+	// A request gets a further requestTimeout for each bytesPerTimeout, in which they cross a link of 10 Mbit/s three
+	// times: to the leader and to both followers. Its retry would only add a copy to that queue.
+	bytesPerTimeout = 2_000_000
 	// maxQueuedBytes bounds the requests in progress at one node.
 	maxQueuedBytes = 48 << 20
 	// requestOverheadBytes is charged for the bookkeeping of each request or record.
@@ -28,6 +31,8 @@ type operation struct {
 	onError    func(error)
 	// hasNewReceipt reports a signature since the deadline was set.
 	hasNewReceipt atomic.Bool
+	// renewalCount is the number of deadlines that have passed, and contentBytes the size of an append's records.
+	renewalCount, contentBytes int64
 	// abandoned, unless it is nil, is closed once the caller has left.
 	abandoned <-chan struct{}
 }
@@ -131,13 +136,15 @@ func (t *operationTable) expire(maySign bool) {
 	t.failFirst(isDue, errRequestTimeout)
 }
 
-// renewBatches gives a new deadline to each due batch whose receipts are being signed. It is committed, and its retry
-// would need the same signatures again.
+// renewBatches gives a new deadline to each due batch that is large, or whose receipts are being signed. The latter is
+// committed, and its retry would need the same signatures again.
 func (t *operationTable) renewBatches(isDue func(*operation) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := 0; index < len(t.pending) && isDue(t.pending[index]); {
-		if due := t.pending[index]; due.hasNewReceipt.Swap(false) && due.isAwaited() {
+		due := t.pending[index]
+		due.renewalCount++
+		if (due.hasNewReceipt.Swap(false) || due.renewalCount <= due.contentBytes/bytesPerTimeout) && due.isAwaited() {
 			due.deadline = t.getTime().Add(requestTimeout)
 			t.pending = append(slices.Delete(t.pending, index, index+1), due)
 		} else {

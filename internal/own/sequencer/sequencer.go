@@ -6,8 +6,8 @@
 // A Sequencer is deterministic: all its state belongs to one event loop. Its
 // exported methods are safe for concurrent use and do not block. Each calls its
 // done function exactly once, on any goroutine and possibly before it returns;
-// done must not block. That is within requestTimeout, unless a token is still
-// signing the receipts of a batch.
+// done must not block. That is within requestTimeout, unless a batch is large or a token
+// is still signing its receipts.
 package sequencer
 
 import (

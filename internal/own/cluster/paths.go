@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+const (
+	// A path's delay is the 90th percentile of its last pathSampleCount samples, one per tick. That includes the
+	// retransmissions of a lossy path, and excludes a single stall.
+	pathSampleCount = 40
+	// slowPathMargin is the gain in delay below which moving the leader is not worth an election.
+	slowPathMargin = 15 * time.Millisecond
+	// largeFlushBytes is the size of a transfer whose queue says nothing about the path.
+	largeFlushBytes = 256 << 10
+)
+
+// path is what a node has measured of its link to one sibling.
+type path struct {
+	delay   time.Duration
+	samples []time.Duration
+	// serial numbers the last probe, and roundTrip is its result, or 0 until it is answered.
+	serial    uint64
+	sentAt    time.Time
+	roundTrip time.Duration
+	// loadedSerial is the last probe that may wait behind a large transfer.
+	loadedSerial uint64
+	// thirdDelay is from the last answer.
+	thirdDelay time.Duration
+}
+
+// pathMonitor measures the delay of the paths between the nodes. The leader's probes share its heartbeats' packets.
+// The followers probe each other only while the leader has no fast path. See journal/half-broken-paths.md.
+type pathMonitor struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+	election  *election
+
+	// comparingTerm is the term whose leader asks for the delay between its followers, or 0.
+	comparingTerm uint64
+}
+
+func isMuchSlower(delay, other time.Duration) bool { return delay >= 2*other+slowPathMargin }
+
+// getQuorumDelay returns the delay of the fastest path, which is the one that a commit waits for.
+func (all siblings) getQuorumDelay() (delay time.Duration) {
+	for _, peer := range all {
+		if peer.isAdmitted && (delay == 0 || peer.path.delay < delay) {
+			delay = peer.path.delay
+		}
+	}
+	return delay
+}
+
+// isThirdPathMuchFaster reports that a follower could lead, and would then commit much faster than this node.
+// Up to probeDelayFactor times its processingDelay, the delay of its paths may be its own.
+func (all siblings) isThirdPathMuchFaster(processingDelay time.Duration) bool {
+	const probeDelayFactor = 4
+	thirdDelay := max(all[0].path.thirdDelay, all[1].path.thirdDelay)
+	return thirdDelay > 0 && isMuchSlower(all.getQuorumDelay()-probeDelayFactor*processingDelay, thirdDelay)
+}
+
+// getSettledDelay returns 0 until the path has enough samples to stand for its rare delays.
+func (p *path) getSettledDelay() time.Duration {
+	if len(p.samples) < pathSampleCount/2 {
+		return 0
+	}
+	return p.delay
+}
+
+// recordLargeTransfer discards the samples that it can delay. Both links may share the node's interface.
+func (all siblings) recordLargeTransfer() {
+	for _, peer := range all {
+		peer.path.loadedSerial = peer.path.serial + 1
+	}
+}
+
+func (m *pathMonitor) tick() {
+	isLeader := m.consensus.isLeader()
+	for _, peer := range m.siblings {
+		isThird := m.comparingTerm == m.consensus.term && peer.getRaftID() != m.consensus.leader
+		if peer.isAdmitted && (isLeader || isThird) {
+			m.measure(peer)
+		} else {
+			peer.path = path{serial: peer.path.serial}
+		}
+	}
+}
+
+func (m *pathMonitor) measure(peer *sibling) {
+	p, now := &peer.path, m.Executor.Now()
+	liveBytes, bulkBytes := peer.link.QueuedBytes()
+	if bulkBytes > 0 || peer.isReceivingMessage() {
+		m.siblings.recordLargeTransfer()
+	}
+	sample := p.roundTrip
+	if sample == 0 {
+		sample = now.Sub(p.sentAt)
+	}
+	if !p.sentAt.IsZero() && p.serial > p.loadedSerial {
+		p.samples = append(p.samples[max(len(p.samples)+1-pathSampleCount, 0):], sample)
+	}
+	p.delay = 0
+	if sorted := slices.Sorted(slices.Values(p.samples)); len(sorted) > 0 {
+		p.delay = sorted[len(sorted)-1-len(sorted)/10]
+	}
+	if liveBytes+bulkBytes == 0 { // It covers a link whose every probe is discarded.
+		p.delay = max(p.delay, peer.link.RoundTrip())
+	}
+	if peer.outgoing.Version >= protocol.V5 && (p.roundTrip > 0 || p.sentAt.IsZero()) {
+		p.serial, p.sentAt, p.roundTrip = p.serial+1, now, 0
+		isSlow := m.consensus.isLeader() && isMuchSlower(m.siblings.getQuorumDelay(), 0)
+		peer.send(&clusterwire.PathProbe{Serial: p.serial, IsComparisonDue: isSlow})
+	}
+}
+
+// handleProbe answers whatever the node's state, since the sender waits for that before its next probe.
+func (m *pathMonitor) handleProbe(peer *sibling, probe *clusterwire.PathProbe) {
+	if p := &peer.path; probe.IsAnswer && probe.Serial == p.serial && !p.sentAt.IsZero() {
+		p.roundTrip, p.thirdDelay = max(m.Executor.Now().Sub(p.sentAt), 1), probe.ThirdDelay
+	} else if !probe.IsAnswer {
+		answer := &clusterwire.PathProbe{Serial: probe.Serial, IsAnswer: true}
+		// Readiness is no condition, since a follower behind a slow path lags.
+		if delay := m.siblings.getOther(peer).path.getSettledDelay(); delay > 0 && m.election.mayCampaign() &&
+			m.Application.HasKeyAndSpace() {
+			answer.ThirdDelay = min(delay, clusterwire.MaxDuration)
+		}
+		peer.outgoing.Add(answer)
+		peer.isFlushDue = true
+	}
+	if !probe.IsAnswer && peer.getRaftID() == m.consensus.leader {
+		if m.comparingTerm = 0; probe.IsComparisonDue {
+			m.comparingTerm = m.consensus.term
+		}
+	}
+}
