@@ -192,7 +192,7 @@ def dial_node(faulty, node, protocol="lace-mesh", certificate_index=None):
     directory = faulty.nodes[node.node_index if certificate_index is None else certificate_index].config.parent
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # Mesh certificates have no host names.
     context.load_cert_chain(directory / "mesh.crt", directory / "mesh.key")
-    context.set_alpn_protocols([f"{protocol}/{version}" for version in range(1, 6)])
+    context.set_alpn_protocols([f"{protocol}/{version}" for version in range(1, 5)])
     connection = context.wrap_socket(socket.create_connection(("127.0.0.1", node.mesh_port), 4))
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.sendall(faulty.network_id + b"\0")
