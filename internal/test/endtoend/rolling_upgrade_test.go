@@ -1,9 +1,12 @@
 package endtoend
 
 import (
+	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -53,7 +56,25 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 			t.Errorf("%s has %d violations:\n%s", check, outcome.ViolationCount, strings.Join(outcome.Examples, "\n"))
 		}
 	}
+	requireNoMalformedMessage(t, filepath.Join(directory, "devnet"))
 	if report.MaxAppendWait == 0 || report.Outcomes[promises.Visibility].AssertionCount == 0 {
 		t.Error("the run has not timed any append or block")
+	}
+}
+
+// requireNoMalformedMessage searches the logs of a devnet. Links reopen so fast that clients may not notice one.
+func requireNoMalformedMessage(t *testing.T, directory string) {
+	var manifest devnet.Manifest
+	data, err := os.ReadFile(filepath.Join(directory, "devnet.json"))
+	requireNoError(t, errors.Join(err, json.Unmarshal(data, &manifest)))
+	pattern := regexp.MustCompile(`(?m)^.*"link closed".*(malformed|invalid message).*$`)
+	for _, o := range manifest.Organizations {
+		for _, node := range o.Nodes {
+			log, err := os.ReadFile(node.Log)
+			requireNoError(t, err)
+			if line := pattern.Find(log); line != nil {
+				t.Errorf("a node has rejected a message: %s", line)
+			}
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strconv"
 	"sync"
@@ -84,6 +85,12 @@ func (c *Client) callGRPC(
 		return err
 	}
 	defer answer.Body.Close()
+	// Such a body is no stream of messages: its text would be read as a length of gigabytes. gRPC maps 503 to this code.
+	if answer.StatusCode == http.StatusServiceUnavailable {
+		return &callError{Code: "unavailable", Message: answer.Status}
+	} else if answer.StatusCode != http.StatusOK {
+		return newMalformedError("HTTP %s", answer.Status)
+	}
 	for {
 		_, encoding, err := readEnvelope(answer.Body)
 		if errors.Is(err, io.EOF) {

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/test/checker/trace"
@@ -14,6 +15,9 @@ import (
 // in the trace.
 func recordCodes(t *testing.T, body []byte, status string, calls func(*actor)) (codes []string) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if code, _ := strconv.Atoi(status); code >= http.StatusBadRequest {
+			writer.WriteHeader(code)
+		}
 		_, _ = writer.Write(body)
 		writer.Header().Set(http.TrailerPrefix+"Grpc-Status", status)
 	}))
@@ -62,6 +66,8 @@ func TestGRPCOutcomesAreRecorded(t *testing.T) {
 	}{
 		{"success", "0", empty, callUnary, []string{""}},
 		{"error after a response", "14", empty, callUnary, []string{"unavailable"}},
+		{"node that is starting", "503", []byte(`{"code": "unavailable"}`), callUnary, []string{"unavailable"}},
+		{"other HTTP error", "500", empty, callUnary, []string{"malformed_response"}},
 		{"no status", "", empty, callUnary, []string{"malformed_response"}},
 		{"no response", "0", nil, callUnary, []string{"malformed_response"}},
 		{"two responses", "0", appendEnvelope(empty, nil), callUnary, []string{"malformed_response"}},

@@ -57,9 +57,11 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 	}
 	if event.Code == "failed_precondition" {
 		c.deferred = append(c.deferred, func() {
-			isAnswered := func(id spec.ID) bool { return strings.Contains(event.Message, id.String()) && c.mayBeOpen(at, id) }
+			isAnswered := func(id spec.ID) bool {
+				return strings.Contains(event.Message, id.String()) && (c.mayBeOpen(at, id) || c.mayAwaitOutcome(at, id))
+			}
 			c.assert(ErrorCodes, slices.ContainsFunc(erasure.IDs, isAnswered),
-				"%s refused to erase the own records %v, and names no answered one: %s", at, erasure.IDs, event.Message)
+				"%s refused to erase the own records %v, and names none that an open decision needs: %s", at, erasure.IDs, event.Message)
 		})
 		return nil
 	}
@@ -89,6 +91,20 @@ func (c *checker) mayBeOpen(at call, id spec.ID) bool {
 	return d != nil && !d.isProposed &&
 		slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return c.wasSent(d, entry, at.end) }) &&
 		!slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return isClosing(entry.name) })
+}
+
+// mayAwaitOutcome reports whether id is the member's copy of another member's proposal that it has approved or still
+// may, and that the node had not shown to be closed or rejected before at.
+func (c *checker) mayAwaitOutcome(at call, id spec.ID) bool {
+	for _, d := range c.decisions {
+		isApproval := slices.Contains(d.verdicts, verdict{id, trace.VerdictApprove})
+		if d.id.Creator == id.Creator || !isApproval && d.imports[id.Creator] != id {
+			continue
+		}
+		state := d.computeHonestState(func(entry verdict) bool { return c.isExposed(at, entry.id) })
+		return c.involvesDishonest(d) || state == trace.DecisionPending || state == trace.DecisionApproved
+	}
+	return false
 }
 
 // addErasedAnswer checks an answer which says that id is erased.
