@@ -85,7 +85,7 @@ func (c *Client) callGRPC(
 		return err
 	}
 	defer answer.Body.Close()
-	// Such a body is no stream of messages: its text would be read as a length of gigabytes. gRPC maps 503 to this code.
+	// Such a body is no stream of messages: its text would be read as a huge length. gRPC maps 503 to this code.
 	if answer.StatusCode == http.StatusServiceUnavailable {
 		return &callError{Code: "unavailable", Message: answer.Status}
 	} else if answer.StatusCode != http.StatusOK {
