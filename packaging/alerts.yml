@@ -225,7 +225,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The archive of {{ $labels.instance }} hangs, is full or is not mounted."
+          summary: "The archive of {{ $labels.instance }} fails or is damaged."
           action: Run lace status for the cause. Old blocks may be unreadable, and new ones fill the local disk.
 
       - alert: LaceIncompatibleRelease

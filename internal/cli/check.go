@@ -25,10 +25,11 @@ func newCheckCommand(env *environment) *cobra.Command {
 		Short: "Verify the whole data directory of a stopped node",
 		Long: `Verify the whole data directory of a stopped node: every checksum, hash, credential and
 signature of the graph, the presence of every predecessor, each own record against its commitment,
-the lines of the access log, and the checksums of the indexes.
+the lines of the access log, and the checksums of the indexes. It then verifies the organization's archive.
 It writes nothing, so the directory can be a read-only snapshot.`,
 		Args: cobra.NoArgs,
 	}
+	skipsArchive := command.Flags().Bool("skip-archive", false, "do not read the whole archive")
 	return runWithConfig(command, func(settings *config.Config, _ []string) error {
 		setup, err := node.LoadSetup(settings)
 		if err != nil {
@@ -52,10 +53,14 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		if archive != "" {
 			_ = pagecache.EvictFiles(archive)
 		}
+		objects, err := setup.OpenArchive(command.Context())
+		if err != nil {
+			return err
+		}
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
-			ArchiveDirectory: archive,
-			FS:               vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
+			ArchiveDirectory: archive, Archive: objects, SkipsArchive: *skipsArchive,
+			FS: vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {
 				if bar.State().Description != stage {
@@ -77,6 +82,9 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		err = env.printResult(report, func(w io.Writer) {
 			fmt.Fprintf(w, "roster\t%d updates, %d equivocation proofs\n", report.UpdateCount, report.ProofCount)
 			fmt.Fprintf(w, "graph\t%d blocks under %d signatures\n", report.BlockCount, report.SignatureCount)
+			if report.ArchivedSegmentCount > 0 {
+				fmt.Fprintf(w, "archive\t%d blocks in %d segments\n", report.ArchivedBlockCount, report.ArchivedSegmentCount)
+			}
 			fmt.Fprintf(w, "own chain\t%d records, %d erased\n", report.RecordCount, report.ErasedCount)
 			for _, problem := range report.Problems {
 				fmt.Fprintf(w, "problem\t%s\n", problem)

@@ -64,7 +64,7 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check --config FILE",
 		Short: "Validate a configuration and the files that it names",
-		Long:  "Validate a configuration and the files that it names. It changes nothing and may run beside the node.",
+		Long:  "Validate a configuration and the files that it names. It may run beside the node, and changes\nnothing but a small object that it writes to the archive, reads and deletes.",
 		Args:  cobra.NoArgs,
 	}
 	return runWithConfig(command, func(settings *config.Config, _ []string) error {
@@ -79,6 +79,9 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 			return withHint(fmt.Errorf("data_directory: %w", err), "run this check as the node's user")
 		}
 		if err := datadir.CheckNodeIndex(settings.DataDirectory, setup.Self.NodeIndex); err != nil {
+			return err
+		}
+		if err := setup.ProbeArchive(command.Context()); err != nil {
 			return err
 		}
 		own, _ := setup.Roster.Member(setup.Self.Member)

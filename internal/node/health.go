@@ -143,6 +143,9 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 		status.Problems = append(status.Problems,
 			"the disk is full: the node stores no blocks of other members, and appends need two nodes with space")
 	}
+	if problem := i.Replica.Status().Archive.Problem; problem != "" {
+		status.Problems = append(status.Problems, "archive: "+problem)
+	}
 	if err := i.Store.ArchiveErr(); err != nil {
 		status.Problems = append(status.Problems, "graph.archive_directory: "+err.Error())
 	}

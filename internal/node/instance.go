@@ -40,6 +40,8 @@ type instance struct {
 	sequencerLoop *eventloop.Runner
 	transport     *transport.Transport
 	api           *apiserver.Server
+	// stopArchive ends the requests to the object store, for which the loops and the API would wait.
+	stopArchive context.CancelFunc
 
 	// neighbors mirrors the latest targets.
 	neighbors atomic.Pointer[[]network.Peer]
@@ -74,9 +76,17 @@ func (n *node) openInstance() (*instance, error) {
 func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
 	second := setup.GetSecondDirectory()
+	ctx, stopArchive := context.WithCancel(context.Background())
+	i.stopArchive = stopArchive
+	opened, err := setup.OpenArchive(ctx)
+	if err != nil {
+		i.Core = &core.Core{}
+		return err
+	}
 	n.updateSpace(nil) // The opening may need the reserve.
 	i.Core, err = core.Open(core.Options{
-		Space:            &n.space.budget,
+		Space:   &n.space.budget,
+		Archive: opened, WindowBytes: n.config.Archive.GetLocalBytes(), SegmentBytes: getSegmentBytes(&n.config.Archive),
 		ArchiveDirectory: second.Path, LocalBytes: second.LocalBytes,
 		RunArchiveLookup: new(archiveBudget).runLookup,
 		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
@@ -228,6 +238,7 @@ func (i *instance) run(ctx context.Context) error {
 // close stops the parts that have started, callers before callees.
 func (i *instance) close() error {
 	var err error
+	i.stopArchive()
 	if i.api != nil {
 		err = i.api.Close()
 	}

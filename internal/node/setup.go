@@ -27,14 +27,15 @@ type Setup struct {
 	Keyring         *signer.Keyring
 	Tokens          []auth.Token
 
-	mesh  *config.Mesh
-	graph *config.Graph
+	mesh    *config.Mesh
+	graph   *config.Graph
+	archive *config.Archive
 }
 
 // LoadSetup reads the files and refuses those that no later event can make
 // usable. It accepts an expired certificate, so that a node starts and can say why it has no links.
 func LoadSetup(settings *config.Config) (*Setup, error) {
-	s := &Setup{mesh: &settings.Mesh, graph: &settings.Graph}
+	s := &Setup{mesh: &settings.Mesh, graph: &settings.Graph, archive: &settings.Archive}
 	var err error
 	if s.Roster, err = rosterfile.Load(settings.Genesis, settings.Amendments); err != nil {
 		return nil, fmt.Errorf("genesis or amendments: %w", err)

@@ -12,14 +12,15 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
 // archiveMarkerName is an empty local file, which shows that the archive directory has existed.
 const archiveMarkerName = "archive-created"
 
-// ErrArchiveUnavailable reports a failure of Options.ArchiveDirectory. Unlike damage it starts no repair, since the
-// files are likely to return. A view with a budget also reports a late lookup with it.
-var ErrArchiveUnavailable = errors.New("the archive is unavailable")
+// ErrArchiveUnavailable reports a failure of Options.Archive or Options.ArchiveDirectory. Unlike local damage it starts
+// no repair, since the files are likely to return. A view with a budget also reports a late lookup with it.
+var ErrArchiveUnavailable = archive.ErrUnavailable
 
 // Archive moves the log of the oldest sealed segment beyond Options.LocalBytes to Options.ArchiveDirectory, and reports
 // whether it copied a file. The index is kept in both directories, and the manifest stays, so that only a read of an

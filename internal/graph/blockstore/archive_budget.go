@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/lru"
 )
 
 // maxArchivedRecordBytes bounds archivedRecords.
@@ -15,8 +16,9 @@ var errArchiveSlow = fmt.Errorf("%w: a lookup has exceeded the event loop's time
 // WithArchiveBudget returns v for use on an event loop. It reads the hash or the range of an archived block through
 // Options.RunArchiveLookup, and waits in the same way for an index that must be rebuilt or is being replaced. A lookup
 // that is late gives ErrArchiveUnavailable. The caller must repeat it, and its result is kept. Scans ignore the budget.
+// Below the floor it never waits; see Store.OnArchiveMiss.
 func (v View) WithArchiveBudget() View {
-	v.hasArchiveBudget, v.keepsArchivedHashes = v.store.runArchiveLookup != nil, true
+	v.isOnLoop, v.hasArchiveBudget, v.keepsArchivedHashes = true, v.store.runArchiveLookup != nil, true
 	return v
 }
 
@@ -28,7 +30,10 @@ func (v View) WithArchivedHashCache() View {
 
 // NeedsArchive reports whether Contains may read the archive for id.
 func (v View) NeedsArchive(id block.ID) bool {
-	if !v.isArchived(id) {
+	if v.store.files.floor.Load().mayHaveForkBlock(id) {
+		return true
+	}
+	if !v.isArchived(id) && !v.IsBelowFloor(id.Creator, id.Sequence) {
 		return false
 	}
 	_, isFetched := v.store.fetched.find(id.Creator, id.Sequence)
@@ -87,7 +92,7 @@ func (v View) readArchivedHash(creator block.MemberID, sequence uint64) (block.H
 // archivedRecords keeps the records that views with a budget have asked for. It is safe for concurrent use.
 type archivedRecords struct {
 	mu    sync.Mutex
-	cache *lruCache[position, archivedRecord]
+	cache *lru.Cache[position, archivedRecord]
 }
 
 type archivedRecord struct {
@@ -99,7 +104,7 @@ type archivedRecord struct {
 func (s *Store) readArchivedRecord(at location) (record, error) {
 	c, start := &s.archivedRecords, position{at.segment, at.offset}
 	c.mu.Lock()
-	cached, isCached := c.cache.get(start)
+	cached, isCached := c.cache.Get(start)
 	c.mu.Unlock()
 	if isCached && s.rewrites.check(at.segment, min(cached.loadedAt, at.loadedAt)) == nil {
 		return cached.record, nil
@@ -113,7 +118,7 @@ func (s *Store) readArchivedRecord(at location) (record, error) {
 		if err == nil {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.cache.put(start, archivedRecord{result, at.loadedAt}, int(at.length))
+			c.cache.Put(start, archivedRecord{result, at.loadedAt}, int(at.length))
 		}
 	})
 	if !isDone {

@@ -8,9 +8,16 @@ import (
 
 // Backup passes the blocks that are durable at the call to writeFile, while the
 // store keeps running. The files, put into an empty directory, are a store of
-// their own. Every record is verified on the way, and a corrupt one fails the
+// their own, which needs the same archive below its floor. Every record is verified on the way, and a corrupt one fails the
 // backup with ErrCorrupt.
 func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []byte) error) error {
+	current := s.holdFloor()
+	defer s.releaseFloor()
+	if current != nil {
+		if err := writeFile(floorName, s.files.encodeFloor(current)); err != nil {
+			return err
+		}
+	}
 	b := backup{store: s, writeFile: writeFile, startedAt: s.rewrites.count.Load()}
 	s.mu.RLock()
 	end := s.ends[durableLevel]
@@ -19,7 +26,7 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 	if end.offset == fileHeaderBytes {
 		lastSegment--
 	}
-	for number := uint32(1); number <= lastSegment; number++ {
+	for number := current.getFirstSegment(); number <= lastSegment; number++ {
 		err := ctx.Err()
 		if err == nil {
 			err = b.copySegment(number, end)
@@ -29,6 +36,19 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 		}
 	}
 	return nil
+}
+
+func (s *Store) holdFloor() *floor {
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	s.backupCount++
+	return s.files.floor.Load()
+}
+
+func (s *Store) releaseFloor() {
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	s.backupCount--
 }
 
 // backup is one call of Backup.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -21,7 +22,7 @@ const checkBatchBlocks = 1 << 15
 // CheckProgress counts what Check has verified.
 type CheckProgress struct {
 	BlockCount, RangeCount uint64
-	// TotalBlockCount is the number of blocks in the store.
+	// TotalBlockCount is the number of blocks above the floor.
 	TotalBlockCount uint64
 }
 
@@ -33,6 +34,8 @@ type CheckReport struct {
 	CheckProgress
 	// Problems describes each damaged file and invalid range.
 	Problems []string
+	// Floor authenticates the archive that holds the older blocks, which Check omits. It is zero if all are local.
+	Floor archive.Checkpoint
 }
 
 // Check verifies a store that is not open, and writes nothing: every checksum, hash, credential and signature, that
@@ -54,9 +57,16 @@ func Check(
 		return c.report, err
 	}
 	c.view, c.report.TotalBlockCount = s.Durable(), countBlocks(s)
+	if current := s.files.floor.Load(); current != nil {
+		c.report.TotalBlockCount -= current.state.CountBlocks()
+		for key := range current.byLocal {
+			c.passed[key] = current.getLastSequence(key)
+		}
+	}
+	c.report.Floor, _ = s.GetFloor()
 	err = scrubAll(ctx, s)
 	c.isComplete = len(s.Damage()) == 0
-	for number := uint32(1); number <= s.active.number && err == nil; number++ {
+	for number := s.files.getFirstSegment(); number <= s.active.number && err == nil; number++ {
 		err = c.checkSegment(ctx, number, onProgress)
 	}
 	if err == nil && c.isComplete && c.report.BlockCount != c.report.TotalBlockCount {

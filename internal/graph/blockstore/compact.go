@@ -72,7 +72,7 @@ func isMergedRecord(data []byte) bool { return recordFlags(data[3])&flagEarlierT
 
 // startCompaction examines the next segment, and sets current if it needs work.
 func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error) {
-	number := x.mergedThrough + 1
+	number := max(x.mergedThrough+1, x.store.files.getFirstSegment())
 	// A merged segment is local until the archive takes it back.
 	isStranded := x.store.ArchiveErr() != nil && !x.store.files.isLocal(fileID{number, logFile})
 	if isTooYoung(x.deferredStoredAt, mergeBefore) || isStranded || !x.mayCompact(number) {

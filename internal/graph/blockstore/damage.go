@@ -20,22 +20,28 @@ type rewriteLog struct {
 	count atomic.Uint64
 	// finishedAt maps a segment's number to count after its last rewrite.
 	finishedAt sync.Map
+	// firstSegment is that of the floor, or 0.
+	firstSegment atomic.Uint32
 }
 
 // check returns errRewritten if a segment has changed since count was loadedAt.
 func (r *rewriteLog) check(number uint32, loadedAt uint64) error {
 	value, _ := r.finishedAt.Load(number)
-	if finishedAt, _ := value.(uint64); finishedAt > loadedAt {
+	if finishedAt, _ := value.(uint64); finishedAt > loadedAt || r.isDeleted(number) {
 		return errRewritten
 	}
 	return nil
+}
+
+func (r *rewriteLog) isDeleted(number uint32) bool {
+	return number != archivedSegment && number < r.firstSegment.Load()
 }
 
 // rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log.
 // A crash can leave files that do not match, which the next read or scrub rebuilds.
 // The caller holds rebuildMu.
 func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
-	if err := s.Err(); err != nil {
+	if err := s.checkRewritable(rewritten.number); err != nil {
 		return err
 	}
 	s.rewrites.finishedAt.Store(rewritten.number, uint64(math.MaxUint64))
@@ -54,6 +60,14 @@ func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
 		return s.recordFailure(err)
 	}
 	return nil
+}
+
+// checkRewritable returns the store's failure, or errRewritten for a segment that the floor has passed.
+func (s *Store) checkRewritable(number uint32) error {
+	if err := s.Err(); err != nil || !s.rewrites.isDeleted(number) {
+		return err
+	}
+	return errRewritten
 }
 
 // forgetSegments drops all offsets that memory holds for the sealed segments up to number.
@@ -86,7 +100,7 @@ func (s *Store) Damage() []uint32 {
 func (s *Store) addDamage(number uint32, symptom string) {
 	s.mu.Lock()
 	index, isKnown := slices.BinarySearch(s.damage, number)
-	if !isKnown {
+	if isKnown = isKnown || s.rewrites.isDeleted(number); !isKnown {
 		s.damage = slices.Insert(s.damage, index, number)
 	}
 	s.mu.Unlock()
@@ -112,7 +126,7 @@ func (s *Store) reportCorruptRecord(at position) error {
 // rebuildMetadata derives the manifest and the index of a sealed segment from its log. If the log is damaged too, it
 // lists the segment and returns ErrCorrupt. The caller holds rebuildMu.
 func (s *Store) rebuildMetadata(number uint32, cause error) error {
-	if err := s.Err(); err != nil {
+	if err := s.checkRewritable(number); err != nil {
 		return err
 	}
 	damaged := fmt.Errorf("segment %d: %w", number, ErrCorrupt)
@@ -186,7 +200,7 @@ func (s *Store) truncateAtReopen(first uint32, reason string) error {
 	defer s.sealMu.Unlock()
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
-	if err := s.Err(); err != nil {
+	if err := s.checkRewritable(first); err != nil {
 		return err
 	}
 	err := s.recordFailure(

@@ -1,12 +1,14 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/lru"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 // The zero value is empty. It is safe for concurrent use.
 type fetchedHashes struct {
 	mu    sync.Mutex
-	cache *lruCache[mainBlockKey, block.Hash]
+	cache *lru.Cache[mainBlockKey, block.Hash]
 	// anchors are proven main-branch blocks, in order, from which later walks start.
 	anchors   []block.ID
 	onMissing atomic.Pointer[func(creator block.MemberID, sequence uint64)]
@@ -38,16 +40,16 @@ func (f *fetchedHashes) find(creator block.MemberID, sequence uint64) (hash bloc
 	if f.cache == nil {
 		return hash, false
 	}
-	return f.cache.get(mainBlockKey{creator, sequence})
+	return f.cache.Get(mainBlockKey{creator, sequence})
 }
 
 func (f *fetchedHashes) put(creator block.MemberID, sequence uint64, hash block.Hash) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.cache == nil {
-		f.cache = newLRUCache[mainBlockKey, block.Hash](maxFetchedHashCount, nil)
+		f.cache = lru.New[mainBlockKey, block.Hash](maxFetchedHashCount, nil)
 	}
-	f.cache.put(mainBlockKey{creator, sequence}, hash, 1)
+	f.cache.Put(mainBlockKey{creator, sequence}, hash, 1)
 }
 
 // add keeps the hashes of a range's parent and of its blocks up to last.
@@ -110,8 +112,8 @@ func (s *Store) findSpanEnd(segment uint32, creator block.MemberID, sequence uin
 // proven, back to a main-branch block of a sealed segment. It reads no record.
 func (s *Store) FindHashGap(creator block.MemberID, sequence uint64) (Gap, error) {
 	found, err := s.Committed().locateMain(creator, sequence)
-	if found.segment == 0 {
-		return Gap{}, err
+	if found.segment == archivedSegment {
+		return Gap{}, cmp.Or(err, ErrNotFound)
 	}
 	last, err := s.findSpanEnd(found.segment, creator, sequence)
 	return Gap{First: sequence, Last: s.fetched.findAnchor(sequence, last)}, err

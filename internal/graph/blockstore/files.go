@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/lru"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
@@ -44,7 +45,11 @@ const (
 	indexFile
 	manifestFile
 	packFile
+	// floorFile belongs to no segment.
+	floorFile
 )
+
+var segmentFileKinds = []fileKind{logFile, journalFile, indexFile, manifestFile, packFile}
 
 // A manifest's name does not start with its segment's number, so that deleting a segment's files by pattern leaves it.
 var fileKinds = [...]struct{ prefix, suffix, magic string }{
@@ -53,6 +58,7 @@ var fileKinds = [...]struct{ prefix, suffix, magic string }{
 	indexFile:    {"", ".index", "lace-idx"},
 	manifestFile: {"manifest-", "", "lace-man"},
 	packFile:     {"", ".pack", "lace-log"},
+	floorFile:    {magic: "lace-flr"},
 }
 
 // appendChecksum appends the checksum of dst[start:].
@@ -76,14 +82,18 @@ type fileID struct {
 }
 
 func (id fileID) String() string {
+	if id.kind == floorFile {
+		return floorName
+	}
 	return fmt.Sprintf("%s%08d%s", fileKinds[id.kind].prefix, id.segment, fileKinds[id.kind].suffix)
 }
 
 func parseFileName(name string) (fileID, bool) {
-	for kind, format := range fileKinds {
+	for _, kind := range segmentFileKinds {
+		format := fileKinds[kind]
 		digits := strings.TrimSuffix(strings.TrimPrefix(name, format.prefix), format.suffix)
 		number, err := strconv.ParseUint(digits, 10, 32)
-		id := fileID{uint32(number), fileKind(kind)}
+		id := fileID{uint32(number), kind}
 		if err == nil && number > 0 && id.String() == name {
 			return id, true
 		}
@@ -116,9 +126,11 @@ type fileSet struct {
 	// lastArchived is the last segment whose log has left directory. Earlier ones can be back, after a rewrite.
 	lastArchived atomic.Uint32
 	chunks       chunkCache
+	// floor is nil while all segments are local. It changes under Store.rebuildMu and Store.mu.
+	floor atomic.Pointer[floor]
 
 	mu      sync.Mutex
-	handles *lruCache[handleKey, *readHandle]
+	handles *lru.Cache[handleKey, *readHandle]
 	// dropCount counts the calls of dropHandle.
 	dropCount uint64
 	isClosed  bool
@@ -141,8 +153,8 @@ func (h *readHandle) release() {
 func newFileSet(options *Options) *fileSet {
 	return &fileSet{
 		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
-		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
-		chunks: chunkCache{cache: newLRUCache[chunkKey, []byte](chunkCacheBytes, nil)},
+		networkID: options.NetworkID, handles: lru.New[handleKey](maxOpenFiles, (*readHandle).release),
+		chunks: chunkCache{cache: lru.New[chunkKey, []byte](chunkCacheBytes, nil)},
 	}
 }
 
@@ -207,7 +219,7 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	if f.isClosed {
 		return nil, ErrClosed
 	}
-	if handle, isCached := f.handles.get(key); isCached {
+	if handle, isCached := f.handles.Get(key); isCached {
 		handle.referenceCount++
 		return handle, nil
 	}
@@ -222,9 +234,9 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 		return nil, err
 	}
 	handle := &readHandle{file: file, directory: directory, referenceCount: 1}
-	if _, isCached := f.handles.get(key); !isCached && !f.isClosed && dropCount == f.dropCount {
+	if _, isCached := f.handles.Get(key); !isCached && !f.isClosed && dropCount == f.dropCount {
 		handle.referenceCount++
-		f.handles.put(key, handle, 1)
+		f.handles.Put(key, handle, 1)
 	}
 	return handle, nil
 }
@@ -395,13 +407,13 @@ func (f *fileSet) dropHandle(id fileID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.dropCount++
-	f.handles.remove(handleKey{id, sequentialAccess})
-	f.handles.remove(handleKey{id, randomAccess})
+	f.handles.Remove(handleKey{id, sequentialAccess})
+	f.handles.Remove(handleKey{id, randomAccess})
 }
 
 func (f *fileSet) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.isClosed = true
-	f.handles.removeAll()
+	f.handles.RemoveAll()
 }

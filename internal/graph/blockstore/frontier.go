@@ -131,7 +131,27 @@ func (v View) GetDigest(creators []block.MemberID) (digest block.Hash, end Group
 
 // GetAnchor returns the checksum of the record before a position, or ErrNotFound beyond the view. It covers that
 // record's time and offset, so another log, or this one after it has lost those records, has another anchor there.
+// The anchor of a position whose meaning depends on the floor changes with it.
 func (v View) GetAnchor(at GroupPosition) (uint32, error) {
+	f, located := v.store.files.floor.Load(), at.toPosition()
+	switch {
+	case at == 0:
+		return 0, nil
+	case located.segment == archivedSegment:
+		return v.getArchivedAnchor(f, located)
+	case located.segment < f.getFirstSegment():
+		return 0, ErrNotFound
+	case f != nil && located.segment == f.firstSegment && located.offset <= fileHeaderBytes:
+		return getManifestAnchor(f.manifest), nil
+	}
+	anchor, err := v.readLocalAnchor(at)
+	if f.isShared(located.segment) {
+		anchor ^= getManifestAnchor(f.manifest)
+	}
+	return anchor, err
+}
+
+func (v View) readLocalAnchor(at GroupPosition) (uint32, error) {
 	s, before := v.store, at.toPosition()
 	s.mu.RLock()
 	end := s.ends[v.level]
@@ -156,9 +176,12 @@ func (v View) GetAnchor(at GroupPosition) (uint32, error) {
 }
 
 // GetFrontierAt returns heads whose past is the groups before a position of the view, or nil if that takes more than
-// maxCount heads.
+// maxCount heads, or the position is below the floor or near it.
 func (v View) GetFrontierAt(at GroupPosition, maxCount int) (block.Frontier, error) {
 	loadedAt := v.store.rewrites.count.Load()
+	if f := v.store.files.floor.Load(); f != nil && at.toPosition().segment <= max(f.lastSharedSegment, f.firstSegment) {
+		return nil, nil
+	}
 	heads, err := v.listMainHeadsBefore(at.toPosition())
 	if err != nil {
 		return nil, err

@@ -98,6 +98,9 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 	if hash, isFetched := v.store.fetched.find(creator, sequence); isFetched {
 		return hash, nil
 	}
+	if f := v.store.files.floor.Load(); sequence <= f.getLastSequence(branchKey{creator, mainBranch}) {
+		return v.readHashBelowFloor(f, creator, sequence)
+	}
 	if v.isArchived(block.ID{Creator: creator, Sequence: sequence}) {
 		return v.readArchivedHash(creator, sequence)
 	}
@@ -130,7 +133,7 @@ func (v View) readHash(creator block.MemberID, sequence uint64) (block.Hash, err
 	if err != nil {
 		return block.Hash{}, fmt.Errorf("hash the range of block %d of %s: %w", sequence, creator, err)
 	}
-	if hashed.Count > sampleInterval {
+	if hashed.Count > sampleInterval && found.archived == nil {
 		v.store.samples.add(newSampledRange(hashed, found), maxSampleBytes)
 	}
 	hash, _ := hashed.HashAt(sequence)

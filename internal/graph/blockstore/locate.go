@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/lru"
 )
 
 // directoryCacheBytes holds the directories of 2,700 segments of 300 creators.
@@ -16,18 +17,18 @@ const directoryCacheBytes = 16 << 20
 // directoryCache keeps the directories that searches across segments read.
 type directoryCache struct {
 	mu    sync.Mutex
-	cache *lruCache[uint32, *directory]
+	cache *lru.Cache[uint32, *directory]
 }
 
 func newDirectoryCache() *directoryCache {
-	return &directoryCache{cache: newLRUCache[uint32, *directory](directoryCacheBytes, nil)}
+	return &directoryCache{cache: lru.New[uint32, *directory](directoryCacheBytes, nil)}
 }
 
 // get returns nil for a segment that is not cached.
 func (c *directoryCache) get(segmentNumber uint32) *directory {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	loaded, _ := c.cache.get(segmentNumber)
+	loaded, _ := c.cache.Get(segmentNumber)
 	return loaded
 }
 
@@ -35,7 +36,7 @@ func (c *directoryCache) put(loaded *directory) {
 	const overheadBytes = 200
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.cache.put(loaded.segment, loaded, len(loaded.rows)+overheadBytes)
+	c.cache.Put(loaded.segment, loaded, len(loaded.rows)+overheadBytes)
 }
 
 // findCachedDirectory returns nil unless the segment's current directory is cached.
@@ -146,6 +147,8 @@ type location struct {
 	// creator and sequence name a block that the record must hold.
 	creator  block.MemberID
 	sequence uint64
+	// archived is the record of a block below the floor, or nil.
+	archived *record
 }
 
 // findRecentEntry returns the in-memory entry of a committed main-branch block.
@@ -173,15 +176,18 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	}
 	if number, found := s.findRecentEntry(s.graph.chains[creator], sequence); found != nil {
 		defer s.mu.RUnlock()
-		return location{number, found.extent, s.rewrites.count.Load(), creator, sequence}, nil
+		return location{number, found.extent, s.rewrites.count.Load(), creator, sequence, nil}, nil
 	}
-	firstRecent := s.recent[0].number
+	firstRecent, f := s.recent[0].number, s.files.floor.Load()
 	s.mu.RUnlock()
+	if key := (branchKey{creator, mainBranch}); sequence <= f.getLastSequence(key) {
+		return v.locateBelowFloor(f, key, sequence)
+	}
 
 	// Loading an archived segment's directory reads the end of its log, which a local block must not wait for.
-	first, archived := uint32(1), s.loadLastArchivedDirectory()
+	first, archived := f.getFirstSegment(), s.loadLastArchivedDirectory()
 	if archived != nil && archived.segment < firstRecent && sequence > archived.findRow(creator).headSequence {
-		first = archived.segment + 1
+		first = max(first, archived.segment+1)
 	}
 	number, err := v.searchSegments(
 		first,
@@ -202,13 +208,30 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 		found, _, err = d.getEntryTable().search(s.files, r.start, r.end, func(e entry) bool { return e.last >= sequence })
 		return err
 	})
-	return location{number, found.extent, loadedAt, creator, sequence}, err
+	return location{number, found.extent, loadedAt, creator, sequence, nil}, err
 }
 
-// locateFork finds a block on a fork branch. It returns mainBranch if no fork
-// branch of the view has the block. It searches only the segments that hold fork
-// blocks of the creator around that sequence.
+// locateFork finds a block on a fork branch. It returns mainBranch if no fork branch of the view has the block.
 func (v View) locateFork(id block.ID) (uint32, location, error) {
+	number, found, err := v.searchForks(id)
+	key, f := branchKey{id.Creator, number}, v.store.files.floor.Load()
+	if err == nil && number != mainBranch && id.Sequence <= f.getLastSequence(key) {
+		found, err = v.locateBelowFloor(f, key, id.Sequence)
+	}
+	return number, found, err
+}
+
+// searchForks is locateFork, except that the location of a block below the floor is invalid.
+func (v View) searchForks(id block.ID) (uint32, location, error) {
+	number, found, err := v.locateLocalFork(id)
+	if err == nil && number == mainBranch {
+		number, err = v.findForkBranchBelowFloor(v.store.files.floor.Load(), id)
+	}
+	return number, found, err
+}
+
+// locateLocalFork searches only the local segments that hold fork blocks of the creator around that sequence.
+func (v View) locateLocalFork(id block.ID) (uint32, location, error) {
 	s := v.store
 	s.mu.RLock()
 	owner := s.graph.chains[id.Creator]
@@ -223,13 +246,14 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			if owner.branches[found.branch].heads[v.level].sequence < id.Sequence {
 				return mainBranch, location{}, nil
 			}
-			at := location{candidate.number, found.extent, s.rewrites.count.Load(), id.Creator, id.Sequence}
+			at := location{candidate.number, found.extent, s.rewrites.count.Load(), id.Creator, id.Sequence, nil}
 			return found.branch, at, nil
 		}
 	}
 	var sealed []uint32
 	for _, span := range owner.forkSpans {
-		if span.segment < s.recent[0].number && span.first <= id.Sequence && id.Sequence <= span.last {
+		if span.segment >= s.files.getFirstSegment() && span.segment < s.recent[0].number &&
+			span.first <= id.Sequence && id.Sequence <= span.last {
 			sealed = append(sealed, span.segment)
 		}
 	}
@@ -252,7 +276,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			break // The index awaits the archive, but a block is on one branch only.
 		}
 		if err != nil || found.id == id {
-			return found.branch, location{number, found.extent, loadedAt, id.Creator, id.Sequence}, err
+			return found.branch, location{number, found.extent, loadedAt, id.Creator, id.Sequence, nil}, err
 		}
 	}
 	return mainBranch, location{}, nil
@@ -299,7 +323,7 @@ func (v View) findForkBranch(id block.ID) (number uint32, err error) {
 	}
 	v.store.mu.RUnlock()
 	if number == mainBranch {
-		number, _, err = v.locateFork(id)
+		number, _, err = v.searchForks(id)
 	}
 	return number, err
 }
@@ -369,6 +393,9 @@ func (s *Store) readLog(dst []byte, from position, pattern accessPattern) error 
 
 // readRecord reads and verifies one record.
 func (s *Store) readRecord(at location) (record, error) {
+	if at.archived != nil {
+		return *at.archived, nil
+	}
 	var result record
 	start, data := position{at.segment, at.offset}, make([]byte, at.length)
 	if err := s.readLog(data, start, randomAccess); err != nil {
@@ -381,6 +408,10 @@ func (s *Store) readRecord(at location) (record, error) {
 	if !result.decode(data, start) || result.signed.Creator != at.creator ||
 		at.sequence < result.signed.First || at.sequence > result.signed.Last() {
 		return record{}, s.reportCorruptRecord(start)
+	}
+	// A floor that has just passed the block leaves its record whole.
+	if f := s.files.floor.Load(); at.sequence > f.getLastSequence(branchKey{at.creator, result.branch}) {
+		f.trimRecord(&result, at.segment)
 	}
 	return result, nil
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/salvora/blocklace/internal/base/lru"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
@@ -31,7 +32,7 @@ type chunkKey struct {
 // chunkCache maps chunks to their records.
 type chunkCache struct {
 	mu    sync.Mutex
-	cache *lruCache[chunkKey, []byte]
+	cache *lru.Cache[chunkKey, []byte]
 }
 
 // packedLog supports ReadAt, Stat and Close. Whatever is corrupt reads as zeros, like a lost part of a log.
@@ -109,7 +110,7 @@ func (p *packedLog) readChunk(index int) ([]byte, error) {
 	}
 	key := chunkKey{p, index}
 	p.chunks.mu.Lock()
-	records, isCached := p.chunks.cache.get(key)
+	records, isCached := p.chunks.cache.Get(key)
 	p.chunks.mu.Unlock()
 	if isCached {
 		return records, nil
@@ -124,6 +125,6 @@ func (p *packedLog) readChunk(index int) ([]byte, error) {
 	}
 	p.chunks.mu.Lock()
 	defer p.chunks.mu.Unlock()
-	p.chunks.cache.put(key, records, size)
+	p.chunks.cache.Put(key, records, size)
 	return records, nil
 }

@@ -23,8 +23,12 @@ func (r *recovery) recoverLog() error {
 	if err != nil {
 		return err
 	}
+	if existing, err = r.loadFloor(existing); err != nil {
+		return err
+	}
 	r.existing = existing
-	var lastSealed, checkpointed uint32
+	var checkpointed uint32
+	lastSealed := r.store.removedThrough
 	for _, id := range existing {
 		if id.isOfSealedSegment() {
 			lastSealed = max(lastSealed, id.segment)
@@ -46,6 +50,14 @@ func (r *recovery) recoverLog() error {
 			return err
 		}
 	}
+	if current := r.store.files.floor.Load(); current != nil {
+		if r.store.active.number <= current.lastSharedSegment {
+			return errFloorNotHeld
+		}
+		if err := current.mapBranches(r.store.graph); err != nil {
+			return err
+		}
+	}
 	end := position{r.store.active.number, r.store.active.size}
 	r.store.ends, r.store.versions = [levelCount]position{end, end}, [levelCount]Version{1, 1}
 	for _, owner := range r.store.graph.sorted {
@@ -59,6 +71,37 @@ func (r *recovery) recoverLog() error {
 	return r.findLostFiles(checkpointed)
 }
 
+// loadFloor removes the files that a crash has left below the floor, and returns the rest of existing.
+func (r *recovery) loadFloor(existing []fileID) ([]fileID, error) {
+	s := r.store
+	loaded, isDamaged, err := s.files.readFloor(s.archive)
+	if isDamaged {
+		s.reportProblem(slog.LevelError, floorName+" is corrupt")
+	}
+	if loaded == nil || err != nil {
+		return existing, err
+	}
+	if isDamaged {
+		_ = s.files.writeFloor(loaded) // The intact half serves meanwhile.
+	}
+	s.files.floor.Store(loaded)
+	s.rewrites.firstSegment.Store(loaded.firstSegment)
+	s.removedThrough, s.archivedThrough = loaded.firstSegment-1, loaded.firstSegment-1
+	if s.files.lastArchived.Load() < loaded.firstSegment {
+		s.files.lastArchived.Store(0)
+	}
+	// A process can have ended between the rename of the floor and the sync.
+	if err := s.files.syncDirectory(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(existing, func(id fileID) bool {
+		if id.segment < loaded.firstSegment {
+			_ = s.files.remove(id) // The next Open tries again.
+		}
+		return id.segment < loaded.firstSegment
+	}), nil
+}
+
 // verifiedSegmentCount is how many of the newest sealed segments Open compares with their indexes. A read or the
 // scrub does so for the others, whose number has no bound.
 const verifiedSegmentCount = 8
@@ -66,7 +109,7 @@ const verifiedSegmentCount = 8
 // findLostFiles reports the sealed segments whose log is missing or, among the newest, truncated or replaced.
 func (r *recovery) findLostFiles(lastSealed uint32) error {
 	hasLog := listSegmentsWithLog(r.existing)
-	for number := uint32(1); number <= lastSealed; number++ {
+	for number := r.store.files.getFirstSegment(); number <= lastSealed; number++ {
 		if !hasLog[number] {
 			if r.store.ArchiveErr() == nil {
 				r.store.addDamage(number, "is missing")

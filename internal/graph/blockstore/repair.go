@@ -90,12 +90,17 @@ func (s *Store) StartRepair(members *roster.Roster, usesIntactRecords bool) (*Re
 	}
 	r.endGraph = g
 	for _, d := range spans {
-		span := &repairedSpan{descriptor: d, missing: block.ID{Creator: d.creator, Sequence: d.last, Hash: d.lastHash}}
-		span.startsBranch = g.chains[d.creator].branches[d.branch].first == d.getFirst()
-		r.spans = append(r.spans, span)
-		r.addIntactRanges(span)
+		r.addSpan(d, g.chains[d.creator].branches[d.branch].first)
 	}
 	return r, nil
+}
+
+// addSpan adds the blocks of a branch that starts at firstSequence.
+func (r *Repair) addSpan(d descriptor, firstSequence uint64) {
+	span := &repairedSpan{descriptor: d, missing: block.ID{Creator: d.creator, Sequence: d.last, Hash: d.lastHash}}
+	span.startsBranch = firstSequence == d.getFirst()
+	r.spans = append(r.spans, span)
+	r.addIntactRanges(span)
 }
 
 func (s *Store) isSealed(number uint32) bool {
@@ -244,13 +249,11 @@ func (r *Repair) resolveOverlap(
 // ErrRepairMismatch the repair must start again.
 func (r *Repair) Finish() error {
 	s := r.store
-	r.intact = nil
-	groups, err := r.formGroups()
-	if err == nil {
-		err = r.verifySignatures(groups)
-	}
+	groups, err := r.formVerifiedGroups(func(key branchKey, sequence uint64) (block.Credential, bool) {
+		return r.endGraph.chains[key.creator].branches[key.number].findCredential(sequence)
+	})
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrRepairMismatch, err)
+		return err
 	}
 	s.rebuildMu.Lock()
 	defer s.rebuildMu.Unlock()
@@ -278,22 +281,29 @@ func (r *Repair) Finish() error {
 	return nil
 }
 
-func (r *Repair) verifySignatures(groups [][]*repairedRange) error {
+// formVerifiedGroups is formGroups with a check of the fetched signatures.
+func (r *Repair) formVerifiedGroups(
+	findCredential func(key branchKey, sequence uint64) (block.Credential, bool),
+) ([][]*repairedRange, error) {
+	r.intact = nil
+	groups, err := r.formGroups()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRepairMismatch, err)
+	}
 	var checks []block.SignatureCheck
 	for _, group := range groups {
 		for _, fetched := range group {
 			if fetched.offset == 0 {
-				owner := r.endGraph.chains[fetched.Creator]
-				credential, _ := owner.branches[fetched.span.branch].findCredential(fetched.Last())
+				credential, _ := findCredential(branchKey{fetched.Creator, fetched.span.branch}, fetched.Last())
 				checks = append(checks,
 					block.SignatureCheck{Key: credential.Key, ID: fetched.LastID(), Signature: fetched.Signature})
 			}
 		}
 	}
 	if index := slices.Index(r.members.Verifier().Verify(checks), false); index >= 0 {
-		return fmt.Errorf("block %s: %w", checks[index].ID, block.ErrInvalidSignature)
+		return nil, fmt.Errorf("%w: block %s: %w", ErrRepairMismatch, checks[index].ID, block.ErrInvalidSignature)
 	}
-	return nil
+	return groups, nil
 }
 
 // encodeSegment applies groups to g, the graph before the segment.
@@ -325,6 +335,9 @@ func (r *Repair) Abandon() error {
 	return r.store.truncateAtReopen(r.number, "no neighbor holds its blocks")
 }
 
+// maxArchivedChainBytes keeps a ReadChain below the floor to a few requests, and so within its neighbor's timeout.
+const maxArchivedChainBytes = 32 << 10
+
 // ReadChain returns the ranges that hold a gap's blocks, last first, up to maxCount ranges and maxBytes but at least
 // one.
 func (v View) ReadChain(gap Gap, maxCount, maxBytes int) (ranges []block.Range, err error) {
@@ -332,6 +345,9 @@ func (v View) ReadChain(gap Gap, maxCount, maxBytes int) (ranges []block.Range, 
 	for err == nil {
 		var stored record
 		stored, err = v.store.readRecord(at)
+		if at.archived != nil {
+			maxBytes = min(maxBytes, maxArchivedChainBytes)
+		}
 		maxBytes -= stored.signed.EncodedSize()
 		if err != nil || maxBytes < 0 && len(ranges) > 0 {
 			break

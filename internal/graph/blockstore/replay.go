@@ -118,7 +118,12 @@ func describeRecord(logData []byte, at position) (descriptor, bool) {
 // and that segment's number. It never takes the last segment from a checkpoint, and so verifies that it continues
 // the one before.
 func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err error) {
-	for loadedThrough = max(number, 1) - 1; loadedThrough > 0; loadedThrough-- {
+	current := f.floor.Load()
+	first := current.getFirstSegment()
+	if number+1 < first {
+		return nil, 0, errRewritten
+	}
+	for loadedThrough = max(number, first) - 1; loadedThrough >= first; loadedThrough-- {
 		g, err = f.readCheckpoint(loadedThrough)
 		if g != nil {
 			break
@@ -128,7 +133,9 @@ func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err 
 		}
 	}
 	if g == nil {
-		g = newGraph(f.networkID)
+		if g, err = f.loadBase(current); err != nil {
+			return nil, 0, err
+		}
 	}
 	for ; loadedThrough < number; loadedThrough++ {
 		spans, err := f.readSpans(loadedThrough + 1)

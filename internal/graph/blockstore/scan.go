@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
 const (
@@ -24,7 +25,8 @@ type Group struct {
 	// frontier covers, or First-1 if it covers no block of the range.
 	HeldThrough []uint64
 	// Branches gives, for each range, the number of its branch among its creator's
-	// branches in this store. Consecutive ranges of one branch can be merged.
+	// branches in this store. Consecutive ranges of one branch can be merged. Below the floor it is the
+	// branch of the last block, and a range can start on an ancestor of that.
 	Branches []uint32
 	// Times gives the stored times of each range.
 	Times []StoredTimes
@@ -39,6 +41,12 @@ type Scanner struct {
 
 	// forked is graph.forked at the last selection.
 	forked []block.MemberID
+
+	// floor is the store's at the last selection, and archived the state of the scan below it.
+	floor    *floor
+	archived archiveScan
+	// selectedEntries has the queue's records if selectedSegment is archivedSegment.
+	selectedEntries []archive.Entry
 
 	// cursor is where the selection of records continues.
 	cursor position
@@ -90,7 +98,9 @@ func (v View) newScanner() *Scanner {
 		main: map[block.MemberID]uint64{}, forks: map[branchKey]uint64{}, limits: map[block.MemberID]uint64{},
 		createdAt: v.store.rewrites.count.Load(),
 	}
-	return &Scanner{view: v, held: held, readAheadBytes: minReadAheadBytes, selectedAt: held.createdAt}
+	return &Scanner{
+		view: v, held: held, floor: v.store.files.floor.Load(), readAheadBytes: minReadAheadBytes, selectedAt: held.createdAt,
+	}
 }
 
 // Next returns the next group, in memory that the caller owns. At the current end
@@ -148,6 +158,10 @@ func (s *Scanner) decodeGroup() error {
 	if err := s.fillQueue(); err != nil {
 		return err
 	}
+	if s.selectedSegment == archivedSegment {
+		s.decodeArchivedGroup()
+		return nil
+	}
 	if len(s.starts) == 0 {
 		if err := s.readAhead(); err != nil {
 			return err
@@ -165,7 +179,12 @@ func (s *Scanner) decodeGroup() error {
 }
 
 func (s *Scanner) addRecord(group *Group, decoded *record, at position) {
-	held := s.held.getSequence(branchKey{decoded.signed.Creator, decoded.branch}, at)
+	if s.floor.trimRecord(decoded, at.segment) {
+		group.add(decoded, s.held.getSequence(branchKey{decoded.signed.Creator, decoded.branch}, at))
+	}
+}
+
+func (group *Group) add(decoded *record, held uint64) {
 	group.Ranges = append(group.Ranges, decoded.signed)
 	group.HeldThrough = append(group.HeldThrough, max(held, decoded.signed.First-1))
 	group.Branches = append(group.Branches, decoded.branch)

@@ -60,7 +60,7 @@ func (v View) ScanWith(options ScanOptions) (*Scanner, error) {
 		return nil, err
 	}
 	v.store.addImpliedBlocks(held, partlyHeld)
-	return scanner, scanner.skipToSegment(1)
+	return scanner, nil
 }
 
 // ScanMain is Scan for main branches only. For a creator in through, it returns only the ranges that start at or
@@ -69,7 +69,8 @@ func (v View) ScanMain(held block.Frontier, through map[block.MemberID]uint64) (
 	scanner := v.newScanner()
 	scanner.held.isMainOnly, scanner.held.firstForkSegment = true, math.MaxUint32
 	for _, head := range v.MainHeads() {
-		if limit, isLimited := through[head.Creator]; isLimited && limit > 0 && limit < head.Sequence {
+		if limit, isLimited := through[head.Creator]; isLimited && limit > 0 && limit < head.Sequence &&
+			!v.IsBelowFloor(head.Creator, limit) {
 			stored, err := v.ReadRangeAt(head.Creator, limit)
 			if err != nil {
 				return nil, err
@@ -83,12 +84,15 @@ func (v View) ScanMain(held block.Frontier, through map[block.MemberID]uint64) (
 	if _, err := v.markHeld(scanner.held, held); err != nil {
 		return nil, err
 	}
-	return scanner, scanner.skipToSegment(1)
+	return scanner, nil
 }
 
 // markHeld adds ids and their ancestors in the same chains. It returns the segment of the last held block of each
 // fork branch that continues after it.
 func (v View) markHeld(held *heldSet, ids block.Frontier) (partlyHeld map[branchKey]uint32, err error) {
+	if err := v.PrefetchHashes(ids); err != nil {
+		return nil, err
+	}
 	partlyHeld = map[branchKey]uint32{}
 	for _, id := range ids {
 		number, err := v.findBranch(id)
@@ -101,7 +105,7 @@ func (v View) markHeld(held *heldSet, ids block.Frontier) (partlyHeld map[branch
 		if number == mainBranch {
 			held.main[id.Creator] = max(held.main[id.Creator], id.Sequence)
 		} else if v.store.markForkHeld(held, key, id.Sequence) {
-			_, found, err := v.locateFork(id)
+			_, found, err := v.searchForks(id)
 			if err != nil {
 				return nil, err
 			}

@@ -23,6 +23,9 @@ func (s *Scanner) OmitMainThrough(sequences map[block.MemberID]uint64) {
 			held.main[creator], s.held = sequence, &held
 		}
 	}
+	if s.held == &held {
+		s.archived.selected = nil
+	}
 	if s.held == &held && len(s.queue) > 0 {
 		s.cursor, s.queue = position{s.selectedSegment, s.queue[0].groupOffset}, nil
 	}

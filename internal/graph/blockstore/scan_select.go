@@ -12,7 +12,14 @@ import (
 // selectRecords fills the queue, possibly with nothing, from the segment at the
 // cursor and advances the cursor. It returns io.EOF at the end of the view.
 func (s *Scanner) selectRecords() error {
+	if err := s.followFloor(); err != nil {
+		return err
+	}
 	number := s.cursor.segment
+	if number == archivedSegment {
+		s.selected = s.selected[:0]
+		return s.selectFromArchive()
+	}
 	if s.cursor.offset > fileHeaderBytes {
 		if err := s.view.store.rewrites.check(number, s.selectedAt); err != nil {
 			return err
@@ -104,7 +111,7 @@ type rowBounds struct {
 }
 
 func (s *Scanner) getRowBounds(creator block.MemberID, from position) rowBounds {
-	bounds := rowBounds{s.held.main[creator], s.held.getLimit(creator), from.offset}
+	bounds := rowBounds{s.getHeldMain(creator, from.segment), s.held.getLimit(creator), from.offset}
 	switch skippedBefore := s.held.getSkippedBefore(creator); {
 	case skippedBefore.segment > from.segment:
 		bounds.limit = 0
@@ -118,7 +125,8 @@ func (b *rowBounds) isAfterStart(e *entry) bool { return e.last > b.held && e.of
 
 func (s *Scanner) selectFork(segmentNumber uint32, candidate *forkEntry) {
 	creator, record := candidate.id.Creator, position{segmentNumber, candidate.offset}
-	if candidate.id.Sequence > s.held.getSequence(branchKey{creator, candidate.branch}, record) &&
+	key := branchKey{creator, candidate.branch}
+	if candidate.id.Sequence > max(s.held.getSequence(key, record), s.floor.getLastSequence(key)) &&
 		s.held.getLimit(creator) > 0 && !record.precedes(s.held.getSkippedBefore(creator)) {
 		s.selected = append(s.selected, candidate.extent)
 	}
@@ -188,7 +196,7 @@ func (s *Scanner) skipToSegment(low uint32) error {
 
 	// passed gives the heads before low, up to which nothing remains to select.
 	passed := &directory{}
-	if low > 1 {
+	if low > s.floor.getFirstSegment() {
 		var err error
 		if passed, err = (View{store: store}).loadHeads(low - 1); err != nil {
 			return err
@@ -198,7 +206,7 @@ func (s *Scanner) skipToSegment(low uint32) error {
 		for i := range d.getRowCount() {
 			r := d.getRow(i)
 			last := min(r.headSequence, s.held.getLimit(r.creator))
-			if last > s.held.main[r.creator] && last > passed.findRow(r.creator).headSequence {
+			if last > s.getHeldMain(r.creator, low) && last > passed.findRow(r.creator).headSequence {
 				return true
 			}
 		}

@@ -3,18 +3,17 @@ package blockstore
 import (
 	"io"
 	"slices"
+
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
 // GroupPosition identifies a group in the log of an open store. A later group has a greater position. A repair or a
-// compaction changes the positions within its segment.
+// compaction changes the positions within its segment, and a rising floor those that are not IsStable.
 type GroupPosition uint64
 
 func (p position) toGroupPosition() GroupPosition {
 	return GroupPosition(p.segment)<<32 | GroupPosition(p.offset)
 }
-
-// GetSegmentStart returns the position at or before p that no rewrite changes.
-func (p GroupPosition) GetSegmentStart() GroupPosition { return p >> 32 << 32 }
 
 // CountRewrites returns a number that grows whenever positions have changed.
 func (v View) CountRewrites() uint64 { return v.store.rewrites.count.Load() }
@@ -42,6 +41,9 @@ type selection struct {
 	segment    uint32
 	records    []extent
 	selectedAt uint64
+	// floor is the scanner's then, and entries its selectedEntries.
+	floor   *floor
+	entries []archive.Entry
 }
 
 // Split moves groups from the front of the scan to a new scanner, until accept
@@ -64,7 +66,9 @@ func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
 		}
 		count := s.countAcceptedRecords(accept)
 		if count > 0 {
-			part.selections = append(part.selections, selection{s.selectedSegment, slices.Clone(s.queue[:count]), s.selectedAt})
+			part.selections = append(part.selections, selection{
+				s.selectedSegment, slices.Clone(s.queue[:count]), s.selectedAt, s.floor, s.selectedEntries,
+			})
 		}
 		s.queue = s.queue[count:]
 		if len(s.queue) > 0 {
@@ -102,7 +106,7 @@ func (s *Scanner) fillQueue() (err error) {
 		default:
 			next := s.selections[0]
 			s.selectedSegment, s.queue, s.selectedAt = next.segment, next.records, next.selectedAt
-			s.selections = s.selections[1:]
+			s.floor, s.selectedEntries, s.selections = next.floor, next.entries, s.selections[1:]
 		}
 	}
 	return err

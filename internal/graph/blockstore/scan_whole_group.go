@@ -2,6 +2,8 @@ package blockstore
 
 import (
 	"cmp"
+
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
 // NextWhole is Next, but also returns the ranges of the group that the scan omits, unless the selected ones are on one
@@ -25,6 +27,9 @@ func (s *Scanner) NextWhole() (Group, error) {
 
 // readWholeGroup reads the records from at to the end of their group, with a doubling read-ahead.
 func (s *Scanner) readWholeGroup(at position) (group Group, err error) {
+	if at.segment == archivedSegment {
+		return s.readWholeArchivedGroup(archive.Position(at.offset))
+	}
 	store := s.view.store
 	segmentBytes, _, err := store.getDurableLength(at.segment, s.view.GetEndPosition().toPosition())
 	if err != nil {

@@ -50,7 +50,9 @@ func (s *scrubber) advance(maxBytes int64) (bool, error) {
 		if failure != nil {
 			return false, failure
 		}
-		at.segment = max(at.segment, 1)
+		if first := s.store.files.getFirstSegment(); at.segment < first {
+			*at = position{segment: first}
+		}
 		if at.toGroupPosition() >= end.toGroupPosition() || (at.segment == end.segment && end.offset == fileHeaderBytes) {
 			return true, nil
 		}
@@ -138,8 +140,8 @@ func (s *scrubber) evictLog(end int64) {
 func (s *Store) scrubMetadata(number uint32, isSealed bool) (int64, error) {
 	s.rebuildMu.Lock()
 	defer s.rebuildMu.Unlock()
-	for kind := range fileKinds {
-		s.files.dropHandle(fileID{number, fileKind(kind)}) // a handle hides that its file was deleted or replaced
+	for _, kind := range segmentFileKinds {
+		s.files.dropHandle(fileID{number, kind}) // a handle hides that its file was deleted or replaced
 	}
 	id, header := fileID{number, logFile}, make([]byte, fileHeaderBytes)
 	err := s.files.readAt(id, header, 0, sequentialAccess)

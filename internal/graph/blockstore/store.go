@@ -12,6 +12,8 @@
 // Damage has one remedy: the segment is rewritten. An intact log gives the manifest and the index again, and the
 // manifest lets a Repair fetch and authenticate whatever the log has lost.
 //
+// With an archive, the oldest segments are deleted, and views read their blocks from it. See floor.
+//
 // Open reads the newest checkpoint and replays the segments after it, so its
 // cost does not depend on the history's size. A Store starts no goroutine,
 // reads no clock and does all I/O through vfs.FS. docs/storage.md specifies the
@@ -19,6 +21,7 @@
 package blockstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,8 +29,10 @@ import (
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/lru"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
 const (
@@ -57,6 +62,8 @@ type Options struct {
 	// Directory is created if it is missing. The caller ensures that no other
 	// store has it open.
 	Directory string
+	// Archive, unless it is nil, is the organization's archive. See RaiseFloor.
+	Archive *archive.Archive
 	// ArchiveDirectory, if set, receives the logs of sealed segments, except for the newest LocalBytes.
 	ArchiveDirectory string
 	LocalBytes       int64
@@ -80,6 +87,8 @@ type Options struct {
 // safe for concurrent use.
 type Store struct {
 	files               *fileSet
+	archive             *archive.Archive
+	onArchiveMiss       atomic.Pointer[func(block.ID, func() error)]
 	directories         *directoryCache
 	derivedHeads        *directoryCache // see loadHeads
 	samples             sampleCache
@@ -137,6 +146,11 @@ type Store struct {
 	// isRestoringIndex is set during restoreIndex.
 	isRestoringIndex atomic.Bool
 
+	// backupCount counts the running calls of Backup, during which the floor stays. Guarded by rebuildMu.
+	backupCount int
+	// removedThrough ends the segments below the floor whose files are removed. It belongs to the caller of RaiseFloor.
+	removedThrough uint32
+
 	// packed lists the segments that Unpack has yet to convert, newest first.
 	packed []uint32
 
@@ -167,7 +181,11 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.Archive == nil {
+		options.Archive = archive.New(context.Background(), missingStore{}, "", 0)
+	}
 	s := &Store{
+		archive:          options.Archive,
 		files:            newFileSet(&options),
 		directories:      newDirectoryCache(),
 		derivedHeads:     newDirectoryCache(),
@@ -179,9 +197,16 @@ func Open(options Options) (*Store, error) {
 		runArchiveLookup: options.RunArchiveLookup,
 		changed:          make(chan struct{}),
 	}
-	s.archivedRecords.cache = newLRUCache[position, archivedRecord](maxArchivedRecordBytes, nil)
+	s.archivedRecords.cache = lru.New[position, archivedRecord](maxArchivedRecordBytes, nil)
 	s.compactor.store, s.scrubber.store = s, s
-	if err := (&recovery{store: s}).recoverLog(); err != nil {
+	err := (&recovery{store: s}).recoverLog()
+	if errors.Is(err, errFloorNotHeld) {
+		s.reportProblem(slog.LevelError, err.Error()+"; it is fetched again from there")
+		if err = errors.Join(s.closeFiles(), s.files.restartAtFloor(s.files.floor.Load())); err == nil {
+			return Open(options)
+		}
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", options.Directory, err), s.closeFiles())
 	}
 	return s, nil

@@ -42,6 +42,11 @@ func (t StoredTimes) visit(blockCount int, yield func(count int, storedAt int64)
 	}
 }
 
+// addEarlier ends the earliest run after blockCount blocks, and starts one that is nanoseconds earlier.
+func (t *StoredTimes) addEarlier(blockCount int, nanoseconds int64) {
+	t.earlier = binary.AppendVarint(appendUvarints(t.earlier, uint64(blockCount)), nanoseconds)
+}
+
 // joinTimes returns the times of consecutive records that become one range.
 func joinTimes(records []record) StoredTimes {
 	joined := StoredTimes{last: records[len(records)-1].storedAt}
@@ -49,7 +54,7 @@ func joinTimes(records []record) StoredTimes {
 	for i := len(records) - 1; i >= 0; i-- {
 		records[i].getTimes().visit(records[i].signed.Count, func(count int, storedAt int64) {
 			if storedAt != current {
-				joined.earlier = binary.AppendVarint(appendUvarints(joined.earlier, uint64(currentCount)), current-storedAt)
+				joined.addEarlier(currentCount, current-storedAt)
 				current, currentCount = storedAt, 0
 			}
 			currentCount += count

@@ -75,6 +75,9 @@ func (v View) findWitnessed(creator block.MemberID) (sequence uint64, segment ui
 	}
 	// A pointer follows its target in the log, so earlier segments point to no block from firstSequence on.
 	for segment = v.store.active.number + 1; segment > 1 && firstSequence > sequence+1; {
+		if v.store.files.floor.Load().isShared(segment - 1) {
+			return firstSequence - 1, segment, nil // The floor needs the earlier blocks.
+		}
 		segment--
 		if err := v.visitGroups(segment, visit); err != nil {
 			return 0, 0, err
@@ -110,7 +113,7 @@ func linkSegments(options Options, targetDirectory string, endSegment uint32) er
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if id, isStoreFile := parseFileName(name); isStoreFile && id.segment < endSegment {
+		if id, isStoreFile := parseFileName(name); isStoreFile && id.segment < endSegment || name == floorName {
 			err := options.FS.Link(filepath.Join(options.Directory, name), filepath.Join(targetDirectory, name))
 			if err != nil {
 				return err

@@ -15,7 +15,8 @@ import (
 type View struct {
 	store *Store
 	level level
-	// hasArchiveBudget is set by WithArchiveBudget.
+	// isOnLoop and hasArchiveBudget are set by WithArchiveBudget.
+	isOnLoop            bool
 	hasArchiveBudget    bool
 	keepsArchivedHashes bool
 }
@@ -100,7 +101,7 @@ func (v View) LocateGroup(id block.ID) (GroupPosition, error) {
 
 func (v View) readStoredRange(at location) (StoredRange, error) {
 	read := v.store.readRecord
-	if v.mustSpareArchive(at.segment) {
+	if at.archived == nil && v.mustSpareArchive(at.segment) {
 		read = v.store.readArchivedRecord
 	}
 	stored, err := read(at)

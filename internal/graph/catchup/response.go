@@ -134,6 +134,9 @@ func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
 	for _, limit := range current.request.Limits {
 		limits[limit.Creator] = limit.Sequence
 	}
+	if err := s.view.PrefetchHashes(current.request.Held); err != nil {
+		return nil, err
+	}
 	var held block.Frontier
 	hasSentConflict, isCompared := false, map[block.MemberID]bool{}
 	for _, id := range current.request.Held {

@@ -54,7 +54,7 @@ func (p *progress) resume() error {
 	if p.isResumed && rewriteCount == p.rewriteCount {
 		return nil
 	}
-	p.position, p.rewriteCount = p.position.GetSegmentStart(), rewriteCount
+	p.position, p.rewriteCount = p.view.GetStablePosition(p.position), rewriteCount
 	if err := p.forks.translate(p.view); err != nil {
 		return err
 	}
@@ -122,11 +122,11 @@ func (p *progress) compact(isAtEnd bool) (err error) {
 // listHeadsAhead returns the heads that are not before position.
 func (p *progress) listHeadsAhead() (ahead []block.ID, err error) {
 	for head := range p.heads {
-		position, err := p.view.LocateGroup(head)
+		isPassed, err := p.view.IsStoredBefore(head, p.position)
 		if err != nil {
 			return nil, err
 		}
-		if position >= p.position {
+		if !isPassed {
 			ahead = append(ahead, head)
 		}
 	}

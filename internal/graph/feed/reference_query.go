@@ -152,6 +152,9 @@ func (r *Reader) passGroupsBeforeLast(blocks []Block) error {
 		return nil
 	}
 	position, err := r.view.LocateGroup(blocks[len(blocks)-1].ID)
-	r.progress.passGroupsBefore(position)
+	// The index has the order of the log as it was before the floor rose.
+	if r.view.IsStable(position) {
+		r.progress.passGroupsBefore(position)
+	}
 	return err
 }

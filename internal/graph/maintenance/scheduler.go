@@ -23,6 +23,7 @@ const (
 // scheduler paces the merging, moving and scrubbing of segments.
 type scheduler struct {
 	*Options
+	skipsMerges                          bool
 	isCompacting, isScrubbing, isMoving  bool
 	nextScrub, nextDeviceScrub, nextMove time.Time
 }
@@ -42,7 +43,7 @@ func (s *scheduler) compact() {
 		if err != nil {
 			s.Logger.Error("compacting the block store failed", "error", err)
 		}
-		s.isCompacting = hasMore && err == nil && !s.IsOverloaded() && s.mayCopySegment()
+		s.isCompacting = hasMore && err == nil && !s.skipsMerges && !s.IsOverloaded() && s.mayCopySegment()
 		if s.isCompacting {
 			s.Loop.PostAfter(scrubJobPause, s.compact)
 		}
@@ -50,7 +51,7 @@ func (s *scheduler) compact() {
 }
 
 func (s *scheduler) startDueJobs() {
-	if !s.isCompacting && s.mayCopySegment() {
+	if !s.isCompacting && !s.skipsMerges && s.mayCopySegment() {
 		s.compact()
 	}
 	now := s.Loop.Now()

@@ -145,8 +145,8 @@ func (b *Builder) addRange(next, whole *block.Range, branch uint32) {
 	}
 	if !isOpen {
 		index = noRange
-	} else if open := &b.ranges[index]; open.count+whole.Count <= b.settings.MaxBlocksPerSignature &&
-		open.bodyBytes+len(whole.Bodies) <= block.MaxRangeBytes {
+	} else if open := &b.ranges[index]; open.first+uint64(open.count) == next.First &&
+		open.count+whole.Count <= b.settings.MaxBlocksPerSignature && open.bodyBytes+len(whole.Bodies) <= block.MaxRangeBytes {
 		b.extendRange(index, next)
 		return
 	}

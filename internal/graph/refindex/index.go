@@ -334,8 +334,8 @@ func (x *Index) load() error {
 // a restore from a backup.
 func (x *Index) checkTable(loaded *table) error {
 	for _, head := range loaded.savedHeads {
-		position, err := x.options.View.LocateGroup(head)
-		if err == nil && position >= x.initialEnd {
+		wasHeld, err := x.options.View.IsStoredBefore(head, x.initialEnd)
+		if err == nil && !wasHeld {
 			err = blockstore.ErrNotFound
 		}
 		if err != nil {

@@ -10,7 +10,16 @@ import (
 func (r *Replica) createMaintainer() {
 	loop := r.options.Loop
 	r.maintainer = maintenance.New(&maintenance.Options{
-		Loop: loop, Store: r.options.Store, Registry: r.registry, Logger: r.options.Logger, Space: r.options.Space,
+		Loop:          loop,
+		Store:         r.options.Store,
+		Registry:      r.registry,
+		Logger:        r.options.Logger,
+		Space:         r.options.Space,
+		Verifier:      r.options.Verifier,
+		Random:        r.options.Random,
+		Archive:       r.options.Archive,
+		WindowBytes:   r.options.WindowBytes,
+		IsCatchingUp:  r.IsCatchingUp,
 		ListNeighbors: r.listMaintenanceNeighbors,
 		GetMeshRate:   r.table.GetMeshRate,
 		IsOverloaded:  r.IsOverloaded,
@@ -22,6 +31,11 @@ func (r *Replica) createMaintainer() {
 	})
 	r.hashes = &hashFetcher{loop: loop, store: r.options.Store, links: r.links, drainGate: r.maintainer.OnRestored}
 	r.options.Store.OnMissingHash(r.hashes.postFetch)
+}
+
+// StartArchiver lets the node write and follow Options.Archive, whose checkpoints log commits.
+func (r *Replica) StartArchiver(log maintenance.CheckpointLog) {
+	r.options.Loop.Post(func() { r.maintainer.StartArchiver(log) })
 }
 
 func (r *Replica) listMaintenanceNeighbors() (siblings, peers []maintenance.Neighbor) {

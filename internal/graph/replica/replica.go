@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
@@ -46,6 +47,9 @@ type Options struct {
 	Store     *blockstore.Store
 	// Finalized is the version that the organization has finalized. It can rise at any time, and may be nil.
 	Finalized *protocol.Finalized
+	// Archive is that of Store, or nil. With one, about WindowBytes of the graph stay local.
+	Archive     *archive.Archive
+	WindowBytes int64
 	// Space bounds what is added to Store. It may be nil.
 	Space *diskspace.Budget
 	// Roster is the genesis roster.

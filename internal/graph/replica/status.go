@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -73,7 +74,8 @@ type CreatorCount struct {
 
 // Status is a snapshot, at most about 100 ms old while anything changes.
 type Status struct {
-	Links []LinkStatus
+	Archive maintenance.ArchiveStatus
+	Links   []LinkStatus
 	// ClosedLinks has when each link closed that has not reopened. A link in neither has been down since StartedAt.
 	ClosedLinks map[network.Peer]time.Time
 	StartedAt   time.Time
@@ -106,6 +108,7 @@ func (r *Replica) Status() Status { return *r.status.Load() }
 
 func (r *Replica) publishStatus(now time.Time) {
 	status := &Status{
+		Archive:           r.maintainer.GetArchiveStatus(),
 		ClosedLinks:       maps.Clone(r.links.closedAt),
 		StartedAt:         r.startedAt,
 		PeersLostAt:       r.quorum.GetPeersLostAt(),

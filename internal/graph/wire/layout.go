@@ -73,6 +73,9 @@ const (
 	// The types from here on exist from protocol.V5.
 	typeDurableHeads
 	typePace
+	typeArchiveOffer
+	typeArchiveVerdict
+	typeArchiveDamage
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -114,6 +117,9 @@ var constructors = [...]func() Message{
 	typeHolderAnswer:      func() Message { return new(HolderAnswer) },
 	typeFrontierQuery:     func() Message { return new(FrontierQuery) },
 	typeFrontierAnswer:    func() Message { return new(FrontierAnswer) },
+	typeArchiveOffer:      func() Message { return new(ArchiveOffer) },
+	typeArchiveVerdict:    func() Message { return new(ArchiveVerdict) },
+	typeArchiveDamage:     func() Message { return new(ArchiveDamage) },
 	typeDurableHeads:      func() Message { return new(DurableHeads) },
 }
 

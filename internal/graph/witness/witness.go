@@ -73,7 +73,7 @@ func (t *Tracker) Advance() error {
 			return err
 		}
 		// A merge or a repair has moved the groups within a segment, so readGroups may have skipped some.
-		t.position, t.scanner, t.rewriteCount = position.GetSegmentStart(), nil, rewriteCount
+		t.position, t.scanner, t.rewriteCount = t.view.GetStablePosition(position), nil, rewriteCount
 		t.firstSequences, t.scannedBytes, t.nextCheckBytes = found, scannedBytes, 0
 	}
 }
@@ -129,7 +129,7 @@ func (t *Tracker) hasUnreadCandidate() (bool, error) {
 			continue
 		}
 		if head := t.view.Head(member); head.Sequence > 0 {
-			if position, err := t.view.LocateGroup(head); err != nil || position >= t.position {
+			if isRead, err := t.view.IsStoredBefore(head, t.position); !isRead {
 				return true, err
 			}
 		}

@@ -24,6 +24,7 @@ type Config struct {
 	DataDirectory string `toml:"data_directory"`
 
 	Graph      Graph      `toml:"graph,omitempty"`
+	Archive    Archive    `toml:"archive,omitempty"`
 	Mesh       Mesh       `toml:"mesh"`
 	Signing    Signing    `toml:"signing"`
 	API        API        `toml:"api"`

@@ -63,6 +63,7 @@ func (c *Config) listPaths() []pathSetting {
 	if c.Graph.ArchiveDirectory != "" {
 		settings = append(settings, pathSetting{"graph.archive_directory", &c.Graph.ArchiveDirectory})
 	}
+	settings = append(settings, c.Archive.listPaths()...)
 	for i := range c.Amendments {
 		settings = append(settings, pathSetting{fmt.Sprintf("amendments[%d]", i), &c.Amendments[i]})
 	}

@@ -53,6 +53,7 @@ func (c *Config) validate() error {
 			problems.add("%s is required", setting.key)
 		}
 	}
+	c.Archive.validate(&problems)
 	c.Mesh.validate(&problems)
 	problems.checkInterval("signing.publish_interval", c.Signing.PublishInterval)
 	problems.checkAddress("api.listen", c.API.Listen, true)

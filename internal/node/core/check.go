@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/link/transport"
@@ -25,10 +27,16 @@ import (
 // maxLogLag is how long a node may have stored own blocks whose entries its log lacks.
 const maxLogLag = 5 * time.Second
 
+// maxArchiveJobCount keeps to the requests that objectstore.WithTimeouts runs at once.
+const maxArchiveJobCount = 48
+
 // CheckOptions describes the data directory of a stopped node.
 type CheckOptions struct {
 	FS        vfs.FS
 	Directory string
+	// Archive may be nil. With SkipsArchive, only the blocks that local ones point to are read there.
+	Archive      *archive.Archive
+	SkipsArchive bool
 	// ArchiveDirectory is blockstore.Options.ArchiveDirectory.
 	ArchiveDirectory string
 	// Roster is the roster before the updates that the data directory holds.
@@ -41,12 +49,14 @@ type CheckOptions struct {
 
 // CheckReport counts what Check verified.
 type CheckReport struct {
-	UpdateCount    int    `json:"update_count"`
-	ProofCount     int    `json:"proof_count"`
-	BlockCount     uint64 `json:"block_count"`
-	SignatureCount uint64 `json:"signature_count"`
-	RecordCount    uint64 `json:"record_count"`
-	ErasedCount    uint64 `json:"erased_count"`
+	UpdateCount          int    `json:"update_count"`
+	ProofCount           int    `json:"proof_count"`
+	BlockCount           uint64 `json:"block_count"`
+	SignatureCount       uint64 `json:"signature_count"`
+	ArchivedSegmentCount uint32 `json:"archived_segment_count,omitempty"`
+	ArchivedBlockCount   uint64 `json:"archived_block_count,omitempty"`
+	RecordCount          uint64 `json:"record_count"`
+	ErasedCount          uint64 `json:"erased_count"`
 	// Problems is empty if the directory is intact.
 	Problems []string `json:"problems"`
 }
@@ -70,7 +80,7 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 
 	storeOptions := blockstore.Options{
 		FS: options.FS, Directory: locate(datadir.Graph), NetworkID: members.NetworkID(),
-		ArchiveDirectory: options.ArchiveDirectory,
+		ArchiveDirectory: options.ArchiveDirectory, Archive: options.Archive,
 	}
 	graph, err := blockstore.Check(ctx, storeOptions, members, func(progress blockstore.CheckProgress) {
 		options.OnProgress("blocks", int64(progress.BlockCount), int64(progress.TotalBlockCount))
@@ -115,7 +125,37 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	for _, problem := range own.Problems {
 		report.Problems = append(report.Problems, "own chain: "+problem)
 	}
-	return report, err
+	// The own chain has the later checkpoint, unless its log is damaged.
+	checkpoint, _ := archive.DecodeCheckpoint(own.ArchiveCheckpoint)
+	if checkpoint.SegmentCount < graph.Floor.SegmentCount {
+		checkpoint = graph.Floor
+	}
+	if options.Archive == nil && graph.Floor.SegmentCount > 0 {
+		report.Problems = append(report.Problems, "graph: "+blockstore.ErrNoArchive.Error())
+	}
+	if err != nil || options.Archive == nil || options.SkipsArchive {
+		return report, err
+	}
+	return report, checkArchive(ctx, &options, options.Archive.NewReader(checkpoint), members, &report)
+}
+
+func checkArchive(
+	ctx context.Context,
+	options *CheckOptions,
+	reader archive.Reader,
+	members *roster.Roster,
+	report *CheckReport,
+) error {
+	// Each job waits for the store about as long as it computes, and holds about 20 MB.
+	jobCount := min(2*runtime.GOMAXPROCS(0), maxArchiveJobCount)
+	archived, err := reader.Check(ctx, members, jobCount, func(progress archive.CheckReport) {
+		options.OnProgress("archive", int64(progress.BlockCount), int64(progress.TotalBlockCount))
+	})
+	report.ArchivedSegmentCount, report.ArchivedBlockCount = archived.SegmentCount, archived.BlockCount
+	if report.Problems = append(report.Problems, archived.Problems...); err != nil {
+		return fmt.Errorf("check the archive: %w", err)
+	}
+	return nil
 }
 
 // checkPeerFiles returns the problems of a node that has stored its peers' certificate generations. Only such a node is

@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -56,6 +57,8 @@ type Options struct {
 
 	Space *diskspace.Budget
 
+	Archive          *archive.Archive
+	WindowBytes      int64
 	SegmentBytes     int64
 	ArchiveDirectory string
 	LocalBytes       int64
@@ -120,10 +123,16 @@ func Open(options Options) (*Core, error) {
 	}
 	c.Finalized.Raise(finalized)
 	c.Store, err = blockstore.Open(blockstore.Options{
-		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Graph),
-		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes, Finalized: c.Finalized,
-		ArchiveDirectory: options.ArchiveDirectory, LocalBytes: options.LocalBytes,
-		RunArchiveLookup: options.RunArchiveLookup, Logger: logger.With("component", "store"),
+		FS:               options.FS,
+		Directory:        filepath.Join(options.Directory, datadir.Graph),
+		NetworkID:        options.Roster.NetworkID(),
+		SegmentBytes:     options.SegmentBytes,
+		Archive:          options.Archive,
+		Finalized:        c.Finalized,
+		ArchiveDirectory: options.ArchiveDirectory,
+		LocalBytes:       options.LocalBytes,
+		RunArchiveLookup: options.RunArchiveLookup,
+		Logger:           logger.With("component", "store"),
 	})
 	if err != nil {
 		return c, fmt.Errorf("open block store: %w", err)
@@ -143,6 +152,7 @@ func Open(options Options) (*Core, error) {
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
 	}
+	c.Replica.StartArchiver(c.Sequencer)
 	c.votes = &voter{
 		options: &options, replica: c.Replica, logger: logger.With("component", "voter"),
 		failingSince: map[block.PublicKey]time.Time{},
@@ -167,6 +177,7 @@ func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Repli
 		}
 	}
 	r, err := replica.New(replica.Options{
+		Archive: options.Archive, WindowBytes: options.WindowBytes,
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: c.Store, Finalized: c.Finalized, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -67,8 +68,14 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")
 	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
 	e.emitFlag("reload_failed", "Whether the last reload of the credentials failed.", s.HasReloadFailed)
-	e.emitFlag("archive_failed", "Whether the archive hangs, is full or is not mounted.",
-		s.Core != nil && s.Core.Store.ArchiveErr() != nil)
+	var archive maintenance.ArchiveStatus
+	if s.Core != nil {
+		archive = s.Core.Replica.Status().Archive
+	}
+	e.emitFlag("archive_failed", "Whether the archive or the second directory fails or is damaged.",
+		archive.Problem != "" || s.Core != nil && s.Core.Store.ArchiveErr() != nil)
+	e.emitGauge("archive_segments", "Committed segments of the archive.", float64(archive.SegmentCount))
+	e.emitGauge("archive_only_segments", "Those of them that the node reads there.", float64(archive.FloorSegmentCount))
 	e.emitFlag("discarded_data", "Whether the data directory keeps content from before a restore.", s.HasDiscardedData)
 	e.emitFlag("disk_full", "Whether the node has released its reserve, and stores no more blocks.", s.IsDiskFull)
 	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {

@@ -69,6 +69,9 @@ func (c *Chain) Apply(entry *raftpb.Entry, report func(Outcome)) error {
 func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcome, err error) {
 	outcome = Outcome{Kind: item.Kind, Origin: item.origin, Serial: item.serial}
 	switch item.Kind {
+	case ItemArchive:
+		outcome.Err = c.replaceArchiveCheckpoint(&item.Item)
+		return outcome, nil
 	case ItemDisclosure:
 		return outcome, c.markDisclosed(item.DisclosedSequences)
 	case ItemErasure:

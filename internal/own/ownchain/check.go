@@ -17,7 +17,9 @@ const maxReportedProblems = 1000
 
 // CheckReport is the result of Check.
 type CheckReport struct {
-	EntryCount uint64 `json:"entry_count"`
+	// ArchiveCheckpoint is the result of Chain.GetArchiveCheckpoint at the end of the log.
+	ArchiveCheckpoint string `json:"-"`
+	EntryCount        uint64 `json:"entry_count"`
 	// RecordCount counts the records whose content yields their commitment.
 	RecordCount uint64 `json:"record_count"`
 	// ErasedCount counts the records that an entry of the log, or of a sibling's longer one, erases.
@@ -55,6 +57,7 @@ func Check(options Options, progress func(doneCount, totalCount int64)) (CheckRe
 		if err == nil {
 			err = report.checkPublished(chain, options.Published)
 		}
+		report.ArchiveCheckpoint = chain.archiveCheckpoint
 		err = errors.Join(err, chain.Close())
 	}
 	if err != nil {

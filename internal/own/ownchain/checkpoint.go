@@ -19,6 +19,8 @@ const (
 	checkpointFileName = "checkpoint"
 	// checkpointSeedName seeds the checksum, and so tells the format.
 	checkpointSeedName = checkpointFileName + "/5"
+	// archiveSeedName replaces it if the checkpoint starts with that of the archive, which needs a finalized upgrade.
+	archiveSeedName = checkpointSeedName + "/archive"
 
 	// A checkpoint is due after this many changed slots or bytes of log. They
 	// bound the memory of the indexes and the replay at start-up.
@@ -46,6 +48,7 @@ type state struct {
 	keyCount           uint64
 	unresolvedSequence uint64
 	signingKeys        []SigningKey
+	archiveCheckpoint  string
 	// missingContent has the available records whose content is not known to be intact in this node's log.
 	missingContent sequenceSet
 	losses         losses
@@ -67,7 +70,11 @@ func newEmptyState(options *Options) state {
 func (s *state) getKeyCensus() *keyCensus { return &keyCensus{s.head.Sequence, s.keyPageCounts} }
 
 func (s *state) encode(options *Options) []byte {
-	data := s.head.AppendEncoding(nil)
+	data, seedName := []byte(nil), checkpointSeedName
+	if s.archiveCheckpoint != "" {
+		data, seedName = binenc.AppendPrefixed(data, s.archiveCheckpoint), archiveSeedName
+	}
+	data = s.head.AppendEncoding(data)
 	for _, field := range []uint64{
 		s.appliedIndex, uint64(s.appliedOffset), uint64(s.appliedChecksum), s.keyCount, s.unresolvedSequence,
 	} {
@@ -84,7 +91,7 @@ func (s *state) encode(options *Options) []byte {
 	for _, region := range s.erasedRegions {
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(region.Offset)), uint64(region.Length))
 	}
-	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), data)))
+	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(seedName), data)))
 }
 
 func readCheckpoint(options *Options) (stored state, err error) {
@@ -99,7 +106,10 @@ func readCheckpoint(options *Options) (stored state, err error) {
 		return state{}, errCorrupt
 	}
 	fields := data[:len(data)-checksumBytes]
+	reader := binenc.NewReader(fields)
 	switch binary.BigEndian.Uint64(data[len(fields):]) {
+	case uint64(checksum.ComputeSeeded(options.getSeed(archiveSeedName), fields)):
+		stored.archiveCheckpoint = string(reader.ReadPrefixed("archive checkpoint", maxArchiveCheckpointBytes))
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), fields)):
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName+"/4"), fields)),
 		uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
@@ -107,7 +117,6 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	default:
 		return state{}, errCorrupt
 	}
-	reader := binenc.NewReader(fields)
 	stored.head = ReadID(&reader)
 	stored.appliedIndex = reader.ReadUint64("applied index")
 	stored.appliedOffset = int64(reader.ReadUint64("applied offset"))

@@ -39,6 +39,8 @@ const (
 	ItemLastErasure
 	// ItemDisclosure appends no block. It marks records whose terms salts leave the nodes.
 	ItemDisclosure
+	// ItemArchive appends no block. It replaces the checkpoint of the graph's archive.
+	ItemArchive
 )
 
 // IsNewBlock reports whether the item asks for a block that was never signed.
@@ -81,6 +83,8 @@ type Item struct {
 	TagSequence uint64
 	// DisclosedSequences belong to an ItemDisclosure.
 	DisclosedSequences []uint64
+	// An ItemArchive is void unless PreviousArchiveCheckpoint is the current one.
+	PreviousArchiveCheckpoint, ArchiveCheckpoint string
 
 	// The remaining fields belong to an ItemRecord.
 	Key KeyDigest
@@ -161,6 +165,8 @@ func (i *Item) Encode() []byte {
 	}
 	data = appendSequences(data, i.ErasedSequences)
 	switch i.Kind {
+	case ItemArchive:
+		return binenc.AppendPrefixed(binenc.AppendPrefixed(data, i.PreviousArchiveCheckpoint), i.ArchiveCheckpoint)
 	case ItemDisclosure:
 		return appendSequences(data, i.DisclosedSequences)
 	case ItemAdopted:
@@ -208,12 +214,15 @@ func DecodeItem(data []byte) (item Item, err error) {
 	reader := binenc.NewReader(data)
 	flags := reader.ReadUint8("item flags")
 	item.Kind = ItemKind(flags & itemKindMask)
-	if item.Kind > ItemDisclosure {
+	if item.Kind > ItemArchive {
 		reader.Failf("item kind %d is unknown", item.Kind)
 	}
 	readHeaderBody(&reader, flags, &item.Header)
 	item.ErasedSequences = readSequences(&reader, block.MaxTags)
 	switch item.Kind {
+	case ItemArchive:
+		item.PreviousArchiveCheckpoint = string(reader.ReadPrefixed("archive checkpoint", maxArchiveCheckpointBytes))
+		item.ArchiveCheckpoint = string(reader.ReadPrefixed("archive checkpoint", maxArchiveCheckpointBytes))
 	case ItemDisclosure:
 		item.DisclosedSequences = readSequences(&reader, MaxDisclosedSequences)
 	case ItemAdopted:

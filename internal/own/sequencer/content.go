@@ -277,9 +277,10 @@ func (s *Sequencer) createErasureItems(
 	return items, costBytes, nil
 }
 
-// needsNoSignature reports whether proposal is the erasure of a barred member, or marks disclosures.
+// needsNoSignature reports whether proposal is the erasure of a barred member, or concerns no block.
 func needsNoSignature(proposal *ownchain.Proposal) bool {
 	item, err := ownchain.DecodeItem(proposal.Items[0])
 	return err == nil &&
-		(item.Kind == ownchain.ItemErasure && item.TagSequence == 0 || item.Kind == ownchain.ItemDisclosure)
+		(item.Kind == ownchain.ItemErasure && item.TagSequence == 0 || item.Kind == ownchain.ItemDisclosure ||
+			item.Kind == ownchain.ItemArchive)
 }

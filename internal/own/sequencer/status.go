@@ -51,6 +51,7 @@ func (s *Sequencer) updateStatus() {
 		PendingRepairs:     s.repairer.countPending(),
 		Counters:           s.counters,
 	}
+	status.ArchiveCheckpoint = chain.GetArchiveCheckpoint()
 	status.HasSiblingWithSpace = s.space.hasSiblingWithSpace()
 	nodeCounters := s.node.Counters()
 	status.Counters.LeaderChanges = nodeCounters.LeaderChanges

@@ -136,7 +136,9 @@ const (
 
 // Status is a snapshot of a Sequencer.
 type Status struct {
-	Role Role
+	// ArchiveCheckpoint is the last applied checkpoint of the graph's archive, or empty.
+	ArchiveCheckpoint string
+	Role              Role
 	// LeaderIndex is the leader's node index, or -1.
 	LeaderIndex int
 	Term        uint64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -79,6 +80,7 @@ type process struct {
 	adversary *adversary.Adversary
 	loops     [2]*scheduler.Loop
 	verifier  countingVerifier
+	archive   *archive.Archive
 }
 
 func (n *Node) String() string {
@@ -107,7 +109,7 @@ func (n *Node) Start() {
 		n.clusterProcess.Generation.Store(n.generation)
 		n.graphMemory = quorum.Memory{}
 	}
-	started := &process{verifier: countingVerifier{inner: s.verifier}}
+	started := &process{verifier: countingVerifier{inner: s.verifier}, archive: o.openArchive()}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
 	for index := range started.loops {
 		loop := s.Clock.NewLoop()
@@ -134,6 +136,8 @@ func (n *Node) Start() {
 		GraphMemory:     &n.graphMemory,
 		Space:           &n.space,
 		Bootstrap:       true,
+		Archive:         started.archive,
+		WindowBytes:     s.config.WindowBytes,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		StagedBytes:     s.config.StagedBytes,

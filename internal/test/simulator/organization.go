@@ -52,6 +52,8 @@ type Organization struct {
 	behaviors             adversary.Behavior
 	// formerMachine is a replaced machine that still runs, or nil.
 	formerMachine *FormerMachine
+	// objects is nil without Config.HasArchives.
+	objects *objectStore
 }
 
 type peering struct {
@@ -70,6 +72,9 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 		o.roster = testnetwork.Must(o.roster.Apply(s.admission))
 	}
 	o.addKey(member.SigningKey)
+	if s.config.HasArchives {
+		o.createObjectStore()
+	}
 	for nodeIndex := range network.NodeCount {
 		node := &Node{
 			Disk: simdisk.New(s.random.Uint64()), simulation: s, organization: o,

@@ -17,6 +17,8 @@ type Result struct {
 	TraceDigest   uint32
 	SimulatedTime time.Duration
 	RecordCount   int
+	// FloorSegmentCount sums the archive segments that the nodes no longer have locally.
+	FloorSegmentCount uint32
 	// FaultCounts has the number of injected faults by name.
 	FaultCounts map[string]int
 }
@@ -25,20 +27,30 @@ type Result struct {
 // injects faults under load, ends them, and requires convergence under load.
 // log may be nil.
 func RunSeed(reporter Reporter, seed uint64, log io.Writer) Result {
-	return runSeed(reporter, seed, log, false)
+	return runSeed(reporter, Config{Seed: seed, Log: log})
 }
 
 // RunMixedSeed is RunSeed for nodes that are upgraded, downgraded and finalized among the faults.
 func RunMixedSeed(reporter Reporter, seed uint64, log io.Writer) Result {
-	return runSeed(reporter, seed, log, true)
+	return runSeed(reporter, Config{Seed: seed, Log: log, StartsAtPreviousVersion: true})
 }
 
-func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result {
+// RunArchivedSeed is RunSeed for nodes that keep as little as they can beside their archives, whose stores fail too.
+func RunArchivedSeed(reporter Reporter, seed uint64, log io.Writer) Result {
+	return runSeed(reporter, Config{Seed: seed, Log: log, HasArchives: true})
+}
+
+// runSeed draws all of the configuration that variant leaves zero.
+func runSeed(reporter Reporter, variant Config) Result {
+	seed, log, isMixed := variant.Seed, variant.Log, variant.StartsAtPreviousVersion
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := drawConfig(random)
 	config.Seed, config.Log, config.StartsAtPreviousVersion = seed, log, isMixed
 	config.SpareCPUPeriod = time.Duration(seed%4/2) * 5 * time.Second
 	config.StagedBytes = [...]int{0, 0, 0, 1, 500}[seed%5]
+	if config.HasArchives = variant.HasArchives; config.HasArchives {
+		config.SegmentBytes = 1 << (10 + seed%2)
+	}
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)
@@ -51,6 +63,10 @@ func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result
 	var stops []func()
 	for _, organization := range s.Organizations {
 		stops = append(stops, organization.StartLoad(drawLoad(random)))
+	}
+	if config.HasArchives {
+		injector.addStoreFaults()
+		s.Clock.RunFor(archiveWarmUp)
 	}
 	for range 1 + random.IntN(2) {
 		injector.injectFaults(s.Clock.DrawDuration(2*time.Second, 8*time.Second))
@@ -67,6 +83,9 @@ func runSeed(reporter Reporter, seed uint64, log io.Writer, isMixed bool) Result
 	result := Result{TraceDigest: s.TraceDigest(), SimulatedTime: s.Clock.Elapsed(), FaultCounts: injector.counts}
 	for _, organization := range s.Organizations {
 		result.RecordCount += len(organization.records)
+		for _, node := range organization.listRunning() {
+			result.FloorSegmentCount += node.CountFloorSegments()
+		}
 	}
 	return result
 }

@@ -61,6 +61,9 @@ type Config struct {
 	SpareCPUPeriod time.Duration
 	// StartsAtPreviousVersion limits each node's links to protocol.Previous, until Node.SetVersion.
 	StartsAtPreviousVersion bool
+	// HasArchives gives each organization an object store, beside which about WindowBytes stay on each node.
+	HasArchives bool
+	WindowBytes int64
 	// ReplyLossRate is the share of replies that clients do not receive.
 	ReplyLossRate float64
 

@@ -30,7 +30,7 @@ type Loop struct {
 	queue          []func()
 	spareQueue     []func()
 	blockedJobs    []func()
-	drain          func() // runQueue, bound once
+	drain          func() // runs the queue; bound once
 	isScheduled    bool
 	isPaused       bool
 	isKilled       bool
@@ -42,7 +42,7 @@ var _ eventloop.Loop = (*Loop)(nil)
 // NewLoop returns a running Loop with a MaxJobDelay of 1 ms.
 func (s *Scheduler) NewLoop() *Loop {
 	loop := &Loop{MaxJobDelay: time.Millisecond, scheduler: s, cpu: processor{scheduler: s}}
-	loop.drain = loop.runQueue
+	loop.drain = func() { s.runAs(RunsCallback, loop.runQueue) }
 	return loop
 }
 
@@ -72,7 +72,8 @@ func (l *Loop) Offload(job, done func()) {
 		case l.isPaused || l.areJobsHanging:
 			l.blockedJobs = append(l.blockedJobs, func() { l.Offload(job, done) })
 		default:
-			duration := l.cpu.runJob(job)
+			var duration time.Duration
+			l.scheduler.runAs(RunsJob, func() { duration = l.cpu.runJob(job) })
 			if l.AfterJob != nil {
 				l.AfterJob()
 			}
@@ -142,4 +143,23 @@ func (l *Loop) runQueue() {
 	}
 	clear(batch)
 	l.spareQueue = batch[:0]
+}
+
+// Activity says on whose behalf code runs.
+type Activity int
+
+// The values of Activity. The zero value stands for the simulator's own code.
+const (
+	RunsCallback Activity = iota + 1
+	RunsJob
+)
+
+// GetActivity returns what the caller is a part of.
+func (s *Scheduler) GetActivity() Activity { return s.activity }
+
+func (s *Scheduler) runAs(activity Activity, work func()) {
+	previous := s.activity
+	s.activity = activity
+	work()
+	s.activity = previous
 }

@@ -14,6 +14,7 @@ var Epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Scheduler is a simulated clock with a queue of events.
 type Scheduler struct {
+	activity       Activity
 	random         *rand.Rand
 	elapsed        time.Duration
 	events         eventQueue

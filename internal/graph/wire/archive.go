@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/salvora/blocklace/internal/base/binenc"
+)
+
+// maxCheckpointBytes bounds the encoding of an archive's checkpoint, which has a hash and a few numbers.
+const maxCheckpointBytes = 256
+
+// ArchiveOffer asks a sibling to read back the segment by which the checkpoint Next differs from Previous.
+type ArchiveOffer struct{ Previous, Next []byte }
+
+// ArchiveResult is a sibling's judgement of an offered segment.
+type ArchiveResult uint32
+
+// The values of ArchiveResult.
+const (
+	// ArchiveUndecided: the sibling lacks the blocks, or cannot reach the store.
+	ArchiveUndecided ArchiveResult = iota
+	ArchiveVerified
+	// ArchiveRefused: the objects are missing, damaged or invalid.
+	ArchiveRefused
+)
+
+// ArchiveVerdict answers an ArchiveOffer.
+type ArchiveVerdict struct {
+	Next   []byte
+	Result ArchiveResult
+}
+
+// ArchiveDamage tells the siblings, of which the leader repairs it, that a read of an archive segment has met damage.
+type ArchiveDamage struct{ Serial uint32 }
+
+func (*ArchiveOffer) messageType() byte   { return typeArchiveOffer }
+func (*ArchiveVerdict) messageType() byte { return typeArchiveVerdict }
+func (*ArchiveDamage) messageType() byte  { return typeArchiveDamage }
+
+func (m *ArchiveOffer) code(c *codec) {
+	c.CodePrefixed(&m.Previous, maxCheckpointBytes, "checkpoint length")
+	c.CodePrefixed(&m.Next, maxCheckpointBytes, "checkpoint length")
+}
+
+func (m *ArchiveVerdict) code(c *codec) {
+	c.CodePrefixed(&m.Next, maxCheckpointBytes, "checkpoint length")
+	binenc.CodeNumber(&c.Codec, &m.Result, ArchiveRefused, "result")
+}
+
+func (m *ArchiveDamage) code(c *codec) {
+	binenc.CodeNumber(&c.Codec, &m.Serial, math.MaxUint32, "serial")
+}

@@ -1,0 +1,172 @@
+package simulator
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/archive"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func TestSeedsWithArchives(t *testing.T) {
+	var runCount, deletingRunCount atomic.Int64
+	runSeeds(t, max(*seedCount/2, 1), func(t *testing.T, seed uint64) {
+		if runCount.Add(1); RunArchivedSeed(t, seed, getLog()).FloorSegmentCount > 0 {
+			deletingRunCount.Add(1)
+		}
+	})
+	t.Logf("a node has deleted local segments in %d of %d runs", deletingRunCount.Load(), runCount.Load())
+	if runCount.Load() >= 10 && 2*deletingRunCount.Load() < runCount.Load() {
+		t.Error("expected that in at least half of the runs")
+	}
+}
+
+// startArchives returns three organizations under load, whose nodes have all deleted their first segments.
+func startArchives(t *testing.T) (s *Simulation, stopLoad func()) {
+	s = startScenario(t, Config{
+		OrganizationCount: 3, Edges: [][2]int{{0, 1}, {1, 2}, {0, 2}}, HasArchives: true, SegmentBytes: 4 << 10,
+	})
+	var stops []func()
+	for _, o := range s.Organizations {
+		stops = append(stops, o.StartLoad(Load{BatchesPerSecond: 4, MaxBatchSize: 1}))
+	}
+	s.Clock.RunFor(20 * time.Second)
+	for _, o := range s.Organizations {
+		for _, node := range o.Nodes {
+			if count := node.CountFloorSegments(); count < 3 {
+				t.Fatalf("%v reads %d segments from the archive, expected at least 3", node, count)
+			}
+		}
+	}
+	return s, func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func (n *Node) getArchiveProblem() string { return n.Core().Replica.Status().Archive.Problem }
+
+func (n *Node) countLocalLogs() (count int) {
+	for _, path := range n.Disk.ListFiles() {
+		if strings.Contains(path, "graph/") && strings.HasSuffix(path, ".log") {
+			count++
+		}
+	}
+	return count
+}
+
+func TestStoreOutageRaisesAnAlertAndDelaysOnlyTheDeletion(t *testing.T) {
+	t.Parallel()
+	s, stopLoad := startArchives(t)
+	o := s.Organizations[0]
+	o.SetStoreDown(true)
+	for range 7 {
+		s.Clock.RunFor(10 * time.Second)
+		s.WaitForSync()
+	}
+	for _, node := range o.Nodes {
+		if node.getArchiveProblem() == "" || node.countLocalLogs() < 30 {
+			t.Errorf("%v has %d logs and reports %q during the outage", node, node.countLocalLogs(), node.getArchiveProblem())
+		}
+	}
+	o.SetStoreDown(false)
+	s.Clock.RunFor(2 * time.Minute)
+	for _, node := range o.Nodes {
+		if node.getArchiveProblem() != "" || node.countLocalLogs() > 15 {
+			t.Errorf("%v has %d logs and reports %q after the outage", node, node.countLocalLogs(), node.getArchiveProblem())
+		}
+	}
+	stopLoad()
+	s.CheckFinalState()
+}
+
+func TestDamagedArchiveIsRepairedFromPeers(t *testing.T) {
+	t.Parallel()
+	s, stopLoad := startArchives(t)
+	stopLoad()
+	o := s.Organizations[0]
+	findObject := func(prefix, suffix string) string {
+		names := o.objects.ListAll()
+		return names[slices.IndexFunc(names, func(name string) bool {
+			return strings.Contains(name, prefix) && strings.HasSuffix(name, suffix)
+		})]
+	}
+	lostCopy := findObject("/00000001-", ".0a")
+	o.objects.Lose(lostCopy)
+	o.objects.Lose(findObject("/00000002-", ".tiles"))
+	o.objects.FlipBit(findObject("/00000003-", ".tiles"), 0.5)
+	// A follower's reads find the damage, and the leader repairs it.
+	follower := o.Nodes[(o.FindLeader().peer.NodeIndex+1)%3]
+	listProblems := func() []string {
+		checkpoint, _ := follower.Core().Store.GetFloor()
+		report, err := follower.process.archive.NewReader(checkpoint).Check(t.Context(), o.roster, 1, nil)
+		s.check(o, err)
+		return report.Problems
+	}
+	if problems := listProblems(); len(problems) != 3 {
+		t.Fatalf("a check finds %q, expected three problems", problems)
+	}
+	s.Clock.RunFor(30 * time.Second)
+	if problems := listProblems(); len(problems) > 0 || !slices.Contains(o.objects.ListAll(), lostCopy) {
+		t.Fatalf("a check still finds %q", problems)
+	}
+	o.PowerOff()
+	o.Start()
+	s.CheckFinalState()
+}
+
+func TestLostArchiveIsWrittenAgainWhileTheBlocksAreLocal(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 1, HasArchives: true, SegmentBytes: 4 << 10, WindowBytes: 1 << 30})
+	o := s.Organizations[0]
+	stopLoad := o.StartLoad(Load{BatchesPerSecond: 10, MaxBatchSize: 1})
+	s.Clock.RunFor(20 * time.Second)
+	stopLoad()
+	s.Clock.RunFor(5 * time.Second)
+	segmentCount := o.Nodes[0].Core().Replica.Status().Archive.SegmentCount
+	for _, name := range o.objects.ListAll() {
+		o.objects.Lose(name)
+	}
+	o.PowerOff()
+	o.Start()
+	if s.Clock.RunFor(time.Minute); segmentCount < 2 || o.Nodes[0].getArchiveProblem() == "" {
+		t.Fatalf("no problem is reported after the loss of %d segments", segmentCount)
+	}
+	s.Clock.RunFor(31 * time.Minute)
+	encoding, _ := o.Nodes[0].Core().Sequencer.GetArchiveCheckpoint()
+	reader := o.openArchive().NewReader(testnetwork.Must(archive.DecodeCheckpoint(encoding)))
+	report := testnetwork.Must(reader.Check(t.Context(), o.roster, 1, nil))
+	// A segment has at most 128 blocks.
+	if o.Nodes[0].getArchiveProblem() != "" || len(report.Problems) > 0 || report.BlockCount == 0 ||
+		report.BlockCount+128 < o.Nodes[0].Core().Store.Durable().Head(o.ID).Sequence {
+		t.Errorf("the node reports %q, and a check %+v", o.Nodes[0].getArchiveProblem(), report)
+	}
+}
+
+func TestNothingIsArchivedBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	s := startScenario(
+		t,
+		Config{OrganizationCount: 1, HasArchives: true, SegmentBytes: 4 << 10, StartsAtPreviousVersion: true},
+	)
+	o := s.Organizations[0]
+	stopLoad := o.StartLoad(Load{BatchesPerSecond: 10, MaxBatchSize: 1})
+	s.Clock.RunFor(10 * time.Second)
+	for _, node := range o.Nodes {
+		node.SetVersion(protocol.Current)
+	}
+	if s.Clock.RunFor(10 * time.Second); len(o.objects.ListAll()) > 0 {
+		t.Fatalf("the store has %v before the finalization", o.objects.ListAll())
+	}
+	s.check(o, o.Nodes[0].finalize())
+	if s.Clock.RunFor(10 * time.Second); o.Nodes[0].CountFloorSegments() == 0 {
+		t.Error("the earlier log has not drained into the archive")
+	}
+	stopLoad()
+	s.CheckFinalState()
+}

@@ -1,0 +1,66 @@
+# The history in an object store
+
+## Problem
+
+At 45,000 blocks/s a 32 GiB disk is full after 3.3 hours, or after 19 with a second directory, whose indexes stay local. Each of the
+three nodes stores everything, at 57 bytes per block. A replaced node verifies the whole graph again.
+
+The three nodes hold the same blocks in different logs: other orders, other range boundaries and signatures, and, for a creator that has
+forked, other main branches. So no node's files can stand in for another's, as they do in Kafka's tiered storage.
+
+## Design
+
+**Format** (`graph/archive`). A segment is a scan from the previous segment's heads, cut at 32 MiB. Any node can write the next one.
+Ranges are merged within causally closed groups of 1 MiB. A stripe is 4 MiB of groups, laid out by branch in tiles of up to 16 KiB.
+The manifest has the tiles' hashes, and a catalog of fan-out 64 has the manifests' hashes and head sequences. A checkpoint is the catalog's
+root, about 55 bytes. Metadata is stored twice, because no neighbor can supply it.
+
+**Commit** (`graph/maintenance`). The leader builds the segment as blocks arrive, uploads it, and offers it to one sibling. That reads
+every byte back, checks hashes, signatures and closure, rebuilds the segment and compares the root, and requires its own store to hold the
+heads. The leader then proposes `ItemArchive{previous, next}`, a compare-and-swap. Raft is the only fence: the store needs no conditional write.
+
+**Floor** (`graph/blockstore/floor*.go`). A node's floor is the end of one archive segment whose whole past it holds. Its log, for every
+reader, is *the archive up to the floor, followed by the local log less the blocks below the floor*. Both parts are in causal order. Local
+segments that lie wholly below the floor are deleted. `View` keeps its interface, so feeds, witnesses, catch-up, fork proofs and the indexes
+needed about ten changed lines between them.
+
+- A group below the floor has a position with segment number 0, which was unused. Its offset is serial * 64 + group.
+- The local segments that overlap the floor are *shared*. A rising floor reorders them, which readers treat as they treat a merge: a scan
+  there fails once and resumes from its frontier, and `GetStablePosition` falls back to 0. The floor never reaches the newest two segments.
+- The archive numbers its own branches. A node stores which local branch holds each archived head, and derives *pieces* from that: runs that
+  are on one branch on both sides. They translate lookups in one direction and scans in the other. Without forks there is one per creator.
+- A view of an event loop reads only the cache. A miss returns `ErrArchiveUnavailable`, which the gate and the fork detector already
+  retried for the second directory, and queues the read for one of 32 jobs. The simulator fails a run in which a loop makes a request.
+
+**Repair.** A lost copy of metadata is written again from the other. Lost tiles go through the local log's `Repair`: the manifest has each
+branch's last hash and signature, and neighbors supply ranges with any boundaries. The result is a new upload with the same blocks, which
+replaces the segment by copying the catalog's path. Nothing that was ever proposed is overwritten or deleted, so old backups stay readable.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How readers see old blocks | A floor at an *archive* boundary | A floor at a local boundary needs archived ranges cut where no signature exists. Replacing local segments by archived ones changes main branches under a running node. Rebuilding a deleted segment on demand keeps 45 KB of local metadata per segment, 80 GB a year |
+| Archive format | Its own | The block store's files would reuse the most code, but a search probes one index per step: 12 requests in sequence at 2 billion blocks, against 3 |
+| Layout | Stripes of 4 MiB | By creator across the segment, as in the prototype, a scan needs all 32 MiB before its first group, in memory or in a disk cache. A stripe costs a single creator's scan 8 requests per segment instead of 1 |
+| Names | A random ID per upload | Content hashes and the cluster ID: a restored organization can rebuild the same bytes, lose a race, and delete the old history's object |
+| Garbage | The writer deletes what it never proposed | Listing and comparing with the catalog. A crash or an election between upload and commit now leaks one segment, a few per year among 1.8 million |
+| Cutting | By size only | Every ten minutes gives a quiet network 52,000 tiny segments a year, and a full scan two requests for each. The graph is no backup: peers have it |
+| Who proposes | The leader, after a verdict | The sibling. Then the writer cannot know whether its upload may still commit |
+| A refused upload | Built again under a new ID | Stored again: a slow sibling's verdict could then cover bytes that were overwritten |
+| Scrub | One random segment every ten minutes, and whatever a read meets | A pass cannot be promised for a history without a bound |
+
+## Traps
+
+- A restore can bring back an older checkpoint than the floor's, and continue it differently. A floor therefore has its own checkpoint,
+  and moves to another archive only once that includes it.
+- A restore can drop blocks that the archive has. No leader could then continue it. After 30 minutes the leader continues the last segment
+  whose heads it holds. The same rule writes a lost bucket again.
+- A restore removes own blocks that no peer has pointed to, but cannot remove those below the floor. That takes a whole window of blocks
+  without any peer's tip, and then two restores. So a nearly full disk keeps 1 GiB.
+- An archived range can start on the local main branch and end on a local fork, and no signature need exist at the fork point.
+  `Group.Branches` names the branch of the last block, so two ranges of one branch need not be consecutive; the pack builder assumed so.
+- The reference index has the order of the log as it was. A cursor may take a position from it only above the shared segments.
+- The head of a quiet creator lies below the floor for good. Locating it made witness searches, and the opening of the index, depend on
+  the store. `IsStoredBefore` answers from memory.
+- Following a repair must not locate heads through the old, damaged archive. It starts at the floor's own serial.
