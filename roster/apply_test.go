@@ -228,6 +228,30 @@ func TestConcurrentAdmissionsCannotShareAName(t *testing.T) {
 	}
 }
 
+func TestAdmissionBeyondTheMemberLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	large := testnetwork.New(1, roster.MaxMembers-1, func(genesis *roster.Genesis) {
+		genesis.Governance = roster.Governance{Threshold: 1, Governors: genesis.Governance.Governors[:1]}
+	})
+	newChange := func(index int) roster.Change {
+		return roster.Change{Admit: &roster.Admission{Member: large.NewApplicant(index).Description}}
+	}
+	last, beyond := large.Amend(large.Roster, newChange(5000)), large.Amend(large.Roster, newChange(5001))
+	if err := large.Roster.CheckSubmission(last); err != nil {
+		t.Fatal(err)
+	}
+	full := must(large.Roster.Merge(last))
+	_, proposalErr := full.Propose(newChange(5001))
+	for _, err := range []error{proposalErr, full.CheckSubmission(beyond)} {
+		if !errors.Is(err, roster.ErrTooManyMembers) {
+			t.Errorf("error is %v, expected ErrTooManyMembers", err)
+		}
+	}
+	if err := full.CheckSubmission(last); err != nil {
+		t.Errorf("the last admission cannot be submitted again: %v", err)
+	}
+}
+
 func FuzzUpdate(f *testing.F) {
 	isSigned := map[block.Hash]bool{}
 	for _, update := range buildConcurrentUpdates() {

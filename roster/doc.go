@@ -11,7 +11,7 @@ import "errors"
 
 // Limits of the format.
 const (
-	// MaxMembers limits the members of a genesis file.
+	// MaxMembers limits the members of a genesis file, and the admissions that are proposed or submitted.
 	MaxMembers = 4096
 	// MaxGovernors limits a governor set.
 	MaxGovernors = 1024
@@ -40,6 +40,8 @@ var (
 	ErrPinOutvoted = errors.New("the other members have outvoted a configured change of governors")
 	// ErrNameInUse reports an admission under the name of a member that is not its predecessor.
 	ErrNameInUse = errors.New("name is in use")
+	// ErrTooManyMembers reports an admission beyond MaxMembers.
+	ErrTooManyMembers = errors.New("too many members")
 	// ErrBelowThreshold reports an amendment with too few signatures.
 	ErrBelowThreshold = errors.New("too few governor signatures")
 )

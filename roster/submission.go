@@ -71,7 +71,7 @@ func (r *Roster) checkFollows(amendment *Amendment) error {
 		}
 	}
 	if amendment.Admit != nil {
-		if err := r.checkNameIsFree(amendment.Admit); err != nil {
+		if err := r.checkAdmission(amendment.Admit); err != nil {
 			return err
 		}
 	}
