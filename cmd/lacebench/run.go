@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/bench/machine"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
 func newRunCommand(out *output) *cobra.Command {
@@ -37,6 +38,9 @@ func newRunCommand(out *output) *cobra.Command {
 				// An address of its own keeps this run's ports apart from those of other runs.
 				placement.Hosts = []string{fmt.Sprintf("127.%d.%d.%d", 128+rand.N(127), rand.N(256), 1+rand.N(254))}
 				placement.IsSingleMachine = true
+				if err := enterNamespaceIfNeeded(&options.Run); err != nil {
+					return err
+				}
 			}
 			record, err := runShare(command.Context(), options, isKept)
 			if err != nil {
@@ -61,6 +65,15 @@ func newRunCommand(out *output) *cobra.Command {
 		"do not decrypt the traffic between organizations to search it for payloads",
 	)
 	return command
+}
+
+// enterNamespaceIfNeeded executes the command again in a network namespace, if the workload has packet conditions.
+func enterNamespaceIfNeeded(run *result.Run) error {
+	w, err := run.ParseWorkload()
+	if err != nil || !w.Network.HasPacketConditions() || run.Settings.HasNetworkDelay {
+		return err
+	}
+	return proxy.EnterNamespace()
 }
 
 func newMachineCommand() *cobra.Command {

@@ -14,6 +14,20 @@ type Conditions struct {
 	IsPartitioned bool
 	// Limiters are the bandwidth caps that the data passes.
 	Limiters []*Limiter
+	// Only a Router drops each packet with the probability LossRate, and delays it by up to Jitter more.
+	LossRate float64
+	Jitter   time.Duration
+}
+
+// transmit returns when byteCount bytes that are sent at now have passed the limiters.
+func (c *Conditions) transmit(now time.Time, byteCount int) (sentAt time.Time) {
+	sentAt = now
+	for _, limiter := range c.Limiters {
+		if transmittedAt := limiter.reserve(now, byteCount); transmittedAt.After(sentAt) {
+			sentAt = transmittedAt
+		}
+	}
+	return sentAt
 }
 
 const (

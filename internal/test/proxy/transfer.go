@@ -98,12 +98,8 @@ func (d *Direction) readChunks(ctx context.Context, queue *delayQueue, source io
 			releaseBuffer(buffer)
 		}
 
-		conditions, sentAt := d.GetConditions(), time.Now()
-		for _, limiter := range conditions.Limiters {
-			if transmittedAt := limiter.reserve(time.Now(), byteCount); transmittedAt.After(sentAt) {
-				sentAt = transmittedAt
-			}
-		}
+		conditions := d.GetConditions()
+		sentAt := conditions.transmit(time.Now(), byteCount)
 		if byteCount > 0 {
 			queue.push(ctx, chunk{data, sentAt.Add(conditions.Delay)})
 		}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -12,7 +11,7 @@ const (
 	// relayDelay is the time that a range spends inside a simulated organization at the default tick interval: half of
 	// that interval, and the work of a tick.
 	relayDelay  = replica.DefaultFlushInterval/2 + 5*time.Millisecond
-	unreachable = time.Duration(math.MaxInt64 / 4)
+	unreachable = workload.Unreachable
 )
 
 // pathTable holds the shortest paths of the workload's topology.
@@ -30,7 +29,7 @@ type pathTable struct {
 func newPathTable(w *workload.Workload, peers map[int][]workload.Edge) *pathTable {
 	p := &pathTable{workload: w, peers: peers}
 	for creator := range w.OrganizationCount {
-		delays, hopCounts := p.computeDelays(creator)
+		delays, hopCounts := w.FindShortestPaths(peers, creator, relayDelay)
 		p.delays, p.hopCounts = append(p.delays, delays), append(p.hopCounts, hopCounts)
 		for _, delay := range delays {
 			if delay != unreachable {
@@ -43,24 +42,6 @@ func newPathTable(w *workload.Workload, peers map[int][]workload.Edge) *pathTabl
 
 func (p *pathTable) getHopDelay(from, to int) time.Duration {
 	return p.workload.Network.RoundTrip(from, to)/2 + relayDelay
-}
-
-func (p *pathTable) computeDelays(creator int) (delays []time.Duration, hopCounts []int) {
-	delays, hopCounts = make([]time.Duration, p.workload.OrganizationCount), make([]int, p.workload.OrganizationCount)
-	for i := range delays {
-		delays[i] = unreachable
-	}
-	delays[creator] = 0
-	for queue := []int{creator}; len(queue) > 0; queue = queue[1:] {
-		for _, edge := range p.peers[queue[0]] {
-			delay := delays[edge.First] + p.getHopDelay(edge.First, edge.Second)
-			if delay < delays[edge.Second] {
-				delays[edge.Second], hopCounts[edge.Second] = delay, hopCounts[edge.First]+1
-				queue = append(queue, edge.Second)
-			}
-		}
-	}
-	return delays, hopCounts
 }
 
 // path describes one creator as seen from a simulated member, on its link to a real organization.

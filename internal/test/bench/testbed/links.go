@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -101,20 +102,24 @@ func (m *linkModel) describeDirection(
 	from, to workload.NodeID,
 ) (getConditions func() proxy.Conditions, needsProxy bool) {
 	rules, isHeld := m.listRules(from, to), m.isHeldUntilStart(from, to)
-	var baseDelay time.Duration
-	if !m.hasNetworkDelay {
-		baseDelay = m.trial.Workload.Network.RoundTrip(from.Organization, to.Organization) / 2
+	var base proxy.Conditions
+	if network := &m.trial.Workload.Network; !m.hasNetworkDelay {
+		base.Delay = network.GetNodeRoundTrip(from, to) / 2
+		if packets := network.GetPackets(from, to); packets != nil {
+			base.LossRate, base.Jitter = packets.LossPercent/100, workload.Seconds(packets.JitterMS/1000).Duration()
+		}
 	}
 	return func() proxy.Conditions {
 		now := m.trial.Clock.Now()
-		conditions := proxy.Conditions{Delay: baseDelay, IsPartitioned: isHeld && now < 0}
+		conditions := base
+		conditions.IsPartitioned = isHeld && now < 0
 		for _, rule := range rules {
 			if m.isInForce(rule.fault, now) {
 				m.applyRule(&conditions, rule, from, to)
 			}
 		}
 		return conditions
-	}, baseDelay > 0 || isHeld || len(rules) > 0
+	}, base.Delay > 0 || base.LossRate > 0 || base.Jitter > 0 || isHeld || len(rules) > 0
 }
 
 func (m *linkModel) applyRule(conditions *proxy.Conditions, rule linkRule, from, to workload.NodeID) {
@@ -147,4 +152,28 @@ func (m *linkModel) describeLink(dialer, acceptor workload.NodeID) (link *proxy.
 	link.Forward.GetConditions, needsProxy = m.describeDirection(dialer, acceptor)
 	link.Backward.GetConditions, needsBackwardProxy = m.describeDirection(acceptor, dialer)
 	return link, needsProxy || needsBackwardProxy
+}
+
+// startRouter starts the packet router, if the workload needs it and the network does not supply its conditions.
+func (b *Testbed) startRouter() (err error) {
+	if !b.trial.Workload.Network.HasPacketConditions() || b.settings.HasNetworkDelay {
+		return nil
+	}
+	if !b.options.Placement.IsSingleMachine {
+		return errors.New("packets and internal_packets need all nodes on one machine, or --network-delay")
+	}
+	b.router, err = proxy.StartRouter()
+	return err
+}
+
+// addLink returns the address at which dialer reaches link.Target.
+func (b *Testbed) addLink(link *proxy.Link, dialer, acceptor workload.NodeID) string {
+	if b.router == nil || b.trial.Workload.Network.GetPackets(dialer, acceptor) == nil {
+		return b.proxy.AddLink(link)
+	}
+	address, err := b.router.AddLink(link)
+	if err != nil {
+		b.trial.Findings.AddInvalid("the link from node %v to %v: %v", dialer, acceptor, err)
+	}
+	return address
 }

@@ -1,10 +1,8 @@
 package testbed
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -83,15 +81,7 @@ func (b *Testbed) selectPeers() error {
 		buildEdges = b.buildProductTopology
 	}
 	edges, err := buildEdges()
-	b.peers = map[int][]workload.Edge{}
-	for _, edge := range edges {
-		b.peers[edge.First] = append(b.peers[edge.First], edge)
-		edge.First, edge.Second = edge.Second, edge.First
-		b.peers[edge.First] = append(b.peers[edge.First], edge)
-	}
-	for _, peers := range b.peers {
-		slices.SortFunc(peers, func(a, b workload.Edge) int { return cmp.Compare(a.Second, b.Second) })
-	}
+	b.peers = workload.GroupEdges(edges)
 	return err
 }
 

@@ -118,7 +118,7 @@ func (b *Testbed) shouldInspect() bool {
 		}
 	}
 	return !b.options.SkipsInspection && !b.settings.HasExternalNodes && backlog <= maxInspectedBacklog &&
-		!b.trial.Workload.HasSimulatedMembers()
+		!b.trial.Workload.HasSimulatedMembers() && b.trial.Workload.Network.Packets == nil
 }
 
 // openClientsOf opens the load client of the node's organization, and returns a second one for observers.
@@ -258,7 +258,7 @@ func (b *Testbed) routeLink(n *Node, other workload.NodeID) string {
 		}
 		b.inspectedLinks = append(b.inspectedLinks, link)
 	}
-	return b.proxy.AddLink(link)
+	return b.addLink(link, n.ID, other)
 }
 
 func (b *Testbed) isDialer(self, other workload.NodeID) bool {

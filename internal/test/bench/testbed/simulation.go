@@ -25,7 +25,7 @@ func (b *Testbed) startSimulation() (err error) {
 			if !needsProxy {
 				return link.Target
 			}
-			return b.proxy.AddLink(link)
+			return b.addLink(link, dialer, acceptor)
 		},
 	})
 	return err

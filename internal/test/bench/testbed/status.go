@@ -71,7 +71,7 @@ func (b *Testbed) CheckRoundTrips(ctx context.Context, n *Node) (sibling, peer t
 			continue
 		}
 		other := workload.NodeID{Organization: b.trial.Organizations[member], Index: int(link.GetNodeIndex())}
-		expected := b.trial.Workload.Network.RoundTrip(n.ID.Organization, other.Organization)
+		expected := b.trial.Workload.Network.GetNodeRoundTrip(n.ID, other)
 		if measured.Seconds() < expected.Seconds()*(1-tolerance) {
 			b.trial.Findings.AddInvalid("the round trip from node %v to %v is %v, expected %v", n.ID, other, measured, expected)
 		}

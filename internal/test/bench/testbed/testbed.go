@@ -77,6 +77,8 @@ type Testbed struct {
 
 	links linkModel
 	proxy *proxy.Proxy
+	// router is nil unless it applies the packet conditions.
+	router *proxy.Router
 	// secrets holds the payloads and their digests; it is nil without inspection.
 	secrets        *fingerprint.Set[string]
 	inspectedLinks []*proxy.Link
@@ -112,6 +114,7 @@ func New(
 	}
 	b.checkApplicability()
 	for _, step := range []func() error{
+		b.startRouter,
 		b.deriveNetwork,
 		b.selectPeers,
 		func() error { return b.findBinaries(ctx, logger) },
@@ -288,6 +291,11 @@ func (b *Testbed) Close() {
 		open.Close()
 	}
 	b.proxy.Close()
+	if b.router != nil {
+		b.router.Close()
+		packetCount, droppedCount := b.router.CountPackets()
+		b.trial.Findings.AddNote("the links dropped %d of %d packets", droppedCount, packetCount)
+	}
 }
 
 func (b *Testbed) saveAbridgedLog(n *Node) error {

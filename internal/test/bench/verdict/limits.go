@@ -39,6 +39,9 @@ func (m *merger) evaluateLimit(index int) LimitOutcome {
 	case workload.VisibilityMS:
 		outcome.Scope = limit.Scope
 		samples = m.measureVisibility(index)
+		if limit.IsBeyondBestPath {
+			outcome.Remark = "beyond the best path"
+		}
 	case workload.AckMS, workload.ReadMS, workload.ScanMS, workload.EraseMS, workload.DecisionMS, workload.WatchMS:
 		for _, c := range m.clients {
 			samples.Merge(&c.Limits[index].Latency)

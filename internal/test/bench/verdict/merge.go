@@ -24,6 +24,7 @@ type merger struct {
 	nodes    []*node
 	clients  []*client
 	findings *result.Findings
+	paths    pathLimits
 }
 
 // node is a node's record with the offset that corrects its machine's clock.
@@ -57,6 +58,7 @@ func Merge(machines []*result.Machine) (*Report, error) {
 		return nil, err
 	}
 	m := &merger{workload: parsed, sampling: &run.Sampling, machines: machines, findings: &result.Findings{}}
+	m.paths = newPathLimits(parsed)
 	report := &Report{
 		Workload: parsed.Name, Settings: run.Settings, MachineCount: run.MachineCount,
 		SampleInterval: run.Sampling.Interval, Findings: m.findings,
@@ -71,6 +73,7 @@ func Merge(machines []*result.Machine) (*Report, error) {
 	}
 	report.Elections = m.countElections()
 	report.Figures = m.computeFigures()
+	m.addPathFigures(report.Figures)
 	report.Diagnosis = m.diagnose()
 	report.Stages = m.analyzeStages()
 	report.setVerdict()

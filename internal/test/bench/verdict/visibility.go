@@ -128,11 +128,15 @@ func (m *merger) measureVisibility(limitIndex int) *histogram.Histogram {
 	}
 	for _, part := range mapClients(m.clients, func(c *client) *histogram.Histogram {
 		part := &histogram.Histogram{}
+		var bestPath time.Duration
+		if limit.IsBeyondBestPath {
+			bestPath, _ = m.paths.findFarthest(c.Organization, observers.nodes)
+		}
 		for _, sample := range c.Samples {
 			if limit.Covers(c.Organization, sample.Scheduled) {
 				scheduled := sample.Scheduled + c.clockOffset
 				exposure := m.findScopedVisibility(observers, c.Organization, sample.Sequence, scheduled)
-				part.Add(toMilliseconds(getElapsed(scheduled, exposure)), 1)
+				part.Add(toMilliseconds(getElapsed(scheduled+bestPath, exposure)), 1)
 			}
 		}
 		return part

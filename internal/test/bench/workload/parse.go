@@ -134,12 +134,6 @@ func (q *Quota) UnmarshalJSON(data []byte) error {
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (n *Network) UnmarshalJSON(data []byte) error {
-	type plain Network
-	return decodeObject(data, (*plain)(n), "network", fieldSet{required: "degree topology sites rtt_ms internal_rtt_ms"})
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
 func (s *Segment) UnmarshalJSON(data []byte) error {
 	type plain Segment
 	return decodeObject(data, (*plain)(s), "a history segment", fieldSet{
@@ -221,7 +215,7 @@ func (f *Fault) UnmarshalJSON(data []byte) error {
 
 var metricFields = map[Metric]fieldSet{
 	AckMS: {}, ReadMS: {}, ScanMS: {}, EraseMS: {}, DecisionMS: {}, WatchMS: {},
-	VisibilityMS: {optional: "scope"}, DuplicateCount: {},
+	VisibilityMS: {optional: "scope beyond_best_path"}, DuplicateCount: {},
 	CatchUpSeconds: {}, ProofSeconds: {}, ForkBlockCount: {}, ResidualCount: {},
 	CPUCores: {}, MemoryMiB: {}, StoredMiB: {}, ReceivedBytesPerSecond: {}, SyncBytesPerBlock: {},
 }

@@ -113,7 +113,14 @@ func (v *validator) checkNetwork(n *Network) {
 	isInvalidRow := func(row []float64) bool { return len(row) != len(n.Sites) || slices.Min(row) < 0 }
 	v.require(len(n.RoundTripMS) == len(n.Sites) && !slices.ContainsFunc(n.RoundTripMS, isInvalidRow),
 		"rtt_ms is %v, expected %d rows of as many non-negative numbers", n.RoundTripMS, len(n.Sites))
-	v.require(n.InternalRoundTripMS >= 0, "internal_rtt_ms is %v, expected at least 0", n.InternalRoundTripMS)
+	v.require(
+		slices.Min(n.InternalRoundTripMS[:]) >= 0,
+		"internal_rtt_ms is %v, expected at least 0",
+		n.InternalRoundTripMS,
+	)
+	needsPaths := slices.ContainsFunc(v.workload.Limits, func(limit Limit) bool { return limit.IsBeyondBestPath })
+	v.require(n.Topology != TopologyProduct || !needsPaths,
+		"topology is %q, but a limit with beyond_best_path needs random or ring", n.Topology)
 }
 
 func (v *validator) checkSegment(s *Segment) {

@@ -6,7 +6,6 @@ package workload
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -69,28 +68,6 @@ const (
 	TopologyRing    = "ring"
 	TopologyProduct = "product"
 )
-
-// Network describes the links between nodes.
-type Network struct {
-	Degree              int         `json:"degree"`
-	Topology            string      `json:"topology"`
-	Sites               []Selector  `json:"sites"`
-	RoundTripMS         [][]float64 `json:"rtt_ms"`
-	InternalRoundTripMS float64     `json:"internal_rtt_ms"`
-}
-
-// RoundTrip returns the round-trip time between nodes of two organizations,
-// which may be the same one.
-func (n *Network) RoundTrip(first, second int) time.Duration {
-	if first == second {
-		return Seconds(n.InternalRoundTripMS / 1000).Duration()
-	}
-	return Seconds(n.RoundTripMS[n.findSite(first)][n.findSite(second)] / 1000).Duration()
-}
-
-func (n *Network) findSite(organization int) int {
-	return slices.IndexFunc(n.Sites, func(site Selector) bool { return site.Contains(organization) })
-}
 
 // Segment is a part of the history that exists before time 0.
 type Segment struct {
@@ -274,6 +251,8 @@ type Limit struct {
 	Organizations Selector `json:"organizations"`
 	Observers     Selector `json:"observers"`
 	Scope         Scope    `json:"scope"`
+	// IsBeyondBestPath subtracts the delay of the best path through the mesh to the farthest observer.
+	IsBeyondBestPath bool `json:"beyond_best_path"`
 }
 
 var percentiles = map[string]int{"p50": 50, "p99": 99, "max": 100}
