@@ -198,7 +198,7 @@ func (s *scenario) runOfflineCheck() error {
 		)
 	}
 	before, beforeErr := computeDigests()
-	checkErr := s.devnet.runCommand(s.ctx, "check", "--config", s.devnet.getProcess(s.nodes[0]).Config)
+	checkErr := s.devnet.runOffline(s.ctx, s.devnet.getProcess(s.nodes[0]), "check")
 	s.recordStep(s.nodes[0], fmt.Sprintf("lace check found a problem: %t", checkErr != nil))
 	// The converse does not hold: a truncated log can equal an earlier, valid one.
 	if checkErr != nil && !reportsOnlyPendingErasures(checkErr.Error()) &&

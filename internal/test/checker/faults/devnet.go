@@ -168,7 +168,7 @@ func (d *Devnet) startNode(node trace.Node) error {
 	}
 	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
 	child, err := subprocess.Start(subprocess.Options{
-		Arguments:   []string{cmp.Or(p.binary, d.previousBinary), "node", "--config", p.Config},
+		Arguments:   []string{d.getBinary(p), "node", "--config", p.Config},
 		Environment: []string{"GOMAXPROCS=2", clockVariable + "=" + p.getClockPath()},
 		LogPath:     p.Log,
 	})
@@ -202,9 +202,20 @@ func (d *Devnet) stopNode(node trace.Node, signal syscall.Signal) {
 	}
 }
 
+func (d *Devnet) getBinary(p *process) string { return cmp.Or(p.binary, d.previousBinary) }
+
 // runCommand runs the lace program.
 func (d *Devnet) runCommand(ctx context.Context, arguments ...string) error {
-	output, err := exec.CommandContext(ctx, d.binary, arguments...).CombinedOutput()
+	return runProgram(ctx, d.binary, arguments...)
+}
+
+// runOffline runs a command on the files of a stopped node, with that node's program.
+func (d *Devnet) runOffline(ctx context.Context, p *process, arguments ...string) error {
+	return runProgram(ctx, d.getBinary(p), append(arguments, "--config", p.Config)...)
+}
+
+func runProgram(ctx context.Context, binary string, arguments ...string) error {
+	output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("lace %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}

@@ -49,7 +49,7 @@ func (d *Devnet) refoundWithSmallQuota(ctx context.Context) error {
 
 // bootstrap empties the data directory of the stopped p, and permits its first start.
 func (d *Devnet) bootstrap(ctx context.Context, p *process) error {
-	return errors.Join(os.RemoveAll(p.DataDirectory), d.runCommand(ctx, "bootstrap", "--config", p.Config))
+	return errors.Join(os.RemoveAll(p.DataDirectory), d.runOffline(ctx, p, "bootstrap"))
 }
 
 // flood has the dishonest member append large headers until its nodes refuse them. They then lose their record of that

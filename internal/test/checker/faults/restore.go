@@ -53,7 +53,7 @@ func (s *scenario) restoreBackup() {
 	for _, node := range s.nodes {
 		p := s.devnet.getProcess(node)
 		s.runStep(func() error { return os.RemoveAll(p.DataDirectory) })
-		s.runStep(func() error { return s.devnet.runCommand(s.ctx, "restore", s.getBackupPath(), "--config", p.Config) })
+		s.runStep(func() error { return s.devnet.runOffline(s.ctx, p, "restore", s.getBackupPath()) })
 	}
 	restore := trace.Restore{Holder: holder.Organization}
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodRestore, Node: s.nodes[0], Request: trace.Encode(restore)})
