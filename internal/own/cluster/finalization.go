@@ -9,7 +9,7 @@ import (
 )
 
 // Finalization raises the version below which no node of the organization may run. It begins at a node whose links to
-// both siblings have the version, and spreads to every node that is admitted afterwards, also an empty one.
+// both siblings have the version, or with a new cluster ID, and spreads to every node that is admitted afterwards.
 //
 // It is no entry of the log, since a program of the previous version would void that entry instead of refusing it. A
 // node that has adopted a version closes each sibling's link below it, reports the version ahead of every later message,
@@ -94,13 +94,4 @@ func (n *Node) reportFinalization() {
 		}
 	}
 	n.options.Finalized.Raise(durable)
-}
-
-// finalizeBootstrap spares a new organization the command, unless one of its nodes runs the previous version.
-func (n *Node) finalizeBootstrap() {
-	requested, _ := n.options.Log.GetFinalized()
-	if n.options.Bootstrap && requested < protocol.Current && n.IsLeader() &&
-		n.options.Application.GetChainState().IsEmpty {
-		_ = n.Finalize()
-	}
 }

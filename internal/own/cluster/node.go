@@ -403,7 +403,6 @@ func (n *Node) Advance() error {
 	if err := n.advanceMembership(); err != nil {
 		return err
 	}
-	n.finalizeBootstrap()
 	n.reportFinalization()
 	n.pairing.answerReleaseQueries()
 	n.reportExcludedSiblings()

@@ -48,7 +48,7 @@ func (n *Node) SetVersion(version protocol.Version) {
 	}
 }
 
-// switchVersion leaves one node at the previous version, since three upgraded nodes can finalize an empty chain.
+// switchVersion leaves one node at the previous version, since a restore of three upgraded nodes finalizes.
 func (i *injector) switchVersion(target *Node) (end func()) {
 	last := target.organization.getLastToUpgrade()
 	if target == last || i.getVersion(last.peer) == protocol.Current {
