@@ -21,14 +21,11 @@ const (
 )
 
 // Finalized holds the version below which no node of the organization can run any more. It is safe for concurrent
-// use. The zero value and nil hold Previous.
+// use. The zero value holds Previous.
 type Finalized struct{ version atomic.Uint32 }
 
 // Get returns the version. It never falls.
 func (f *Finalized) Get() Version {
-	if f == nil {
-		return Previous
-	}
 	return max(Previous, Version(f.version.Load()))
 }
 

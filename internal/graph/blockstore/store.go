@@ -30,7 +30,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/lru"
-	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
@@ -68,8 +67,6 @@ type Options struct {
 	ArchiveDirectory string
 	LocalBytes       int64
 	NetworkID        block.Hash
-	// Finalized is the version that the organization has finalized. It can rise at any time, and may be nil.
-	Finalized *protocol.Finalized
 	// SegmentBytes is DefaultSegmentBytes if zero.
 	SegmentBytes int64
 	// RunArchiveLookup starts lookup for a view with an archive budget, and reports whether it has finished within that

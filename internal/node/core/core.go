@@ -128,7 +128,6 @@ func Open(options Options) (*Core, error) {
 		NetworkID:        options.Roster.NetworkID(),
 		SegmentBytes:     options.SegmentBytes,
 		Archive:          options.Archive,
-		Finalized:        c.Finalized,
 		ArchiveDirectory: options.ArchiveDirectory,
 		LocalBytes:       options.LocalBytes,
 		RunArchiveLookup: options.RunArchiveLookup,
@@ -179,7 +178,7 @@ func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Repli
 	r, err := replica.New(replica.Options{
 		Archive: options.Archive, WindowBytes: options.WindowBytes,
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
-		Store: c.Store, Finalized: c.Finalized, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
+		Store: c.Store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,
 		GetCPULoad:   options.GetCPULoad,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,

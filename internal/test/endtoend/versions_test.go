@@ -17,15 +17,22 @@ func TestUpgradeIsShownAndBackupsFollowItsFinalization(t *testing.T) {
 	release := buildRelease(t, releases[len(releases)-1])
 	o := startReleasedNetwork(t, release, 2)[0]
 	o.appendRecord()
+	archiveDirectory := t.TempDir()
 	for nodeIndex := range o.Nodes {
 		requireLaceFails(t, "release", "--profile", o.Profile, "finalize-upgrade")
 		o.processes[nodeIndex].Stop()
+		settings := o.loadConfig(nodeIndex)
+		if nodeIndex < 2 { // The previous release, which returns below, does not know this setting.
+			settings.Archive.Directory = archiveDirectory
+		}
+		requireNoError(t, settings.Write(o.Nodes[nodeIndex].Config))
 		o.startNodes(nodeIndex)
 		o.waitUntilReady()
 		if nodeIndex == 0 {
 			o.waitForStatusLine(`^0 +\w+ +5 .*\n1 +\w+ +4 `)
 		}
 	}
+	o.waitForStatusLine(`^0 .*ready; PROBLEM: \[archive\] has no effect until`)
 	o.waitForStatusLine(`^Version 5 is not finalized`)
 	o.waitForStatusLine(`^Peers with a node below version 5: org-1$`)
 	o.waitForMonitoring(0, "/metrics", http.StatusOK, "lace_peer_protocol_version{peer=\""+o.ID+"/1\"} 5\n")
@@ -37,6 +44,7 @@ func TestUpgradeIsShownAndBackupsFollowItsFinalization(t *testing.T) {
 		runLace(t, "--profile", o.Profile, "finalize-upgrade")
 	}
 	o.waitForMonitoring(2, "/metrics", http.StatusOK, "lace_finalized_version 5\n")
+	o.waitForStatusLine(`^0 .*  ready$`)
 	runLace(t, "--profile", o.Profile, "backup", after)
 
 	// The previous release cannot return on an empty disk either.

@@ -60,8 +60,14 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 			isAnswered := func(id spec.ID) bool {
 				return strings.Contains(event.Message, id.String()) && (c.mayBeOpen(at, id) || c.mayAwaitOutcome(at, id))
 			}
-			c.assert(ErrorCodes, slices.ContainsFunc(erasure.IDs, isAnswered),
-				"%s refused to erase the own records %v, and names none that an open decision needs: %s", at, erasure.IDs, event.Message)
+			c.assert(
+				ErrorCodes,
+				slices.ContainsFunc(erasure.IDs, isAnswered),
+				"%s refused to erase the own records %v, and names none that an open decision needs: %s",
+				at,
+				erasure.IDs,
+				event.Message,
+			)
 		})
 		return nil
 	}
