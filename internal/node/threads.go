@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // maxSpareProcs bounds the Ps beyond coreCount. While packs occupy every P, each step of an append
@@ -31,18 +33,23 @@ func tuneProcs() (adjust func()) {
 		return func() {}
 	}
 	// The start replays logs and rebuilds indexes.
-	runtime.GOMAXPROCS(2)
+	setProcCount(2)
 	previousAt, previousCPUTime := time.Now(), readCPUTime()
 	return func() {
 		now, cpuTime := time.Now(), readCPUTime()
 		switch share := (cpuTime - previousCPUTime).Seconds() / now.Sub(previousAt).Seconds(); {
 		case share > sparePCPUShare:
-			runtime.GOMAXPROCS(2)
+			setProcCount(2)
 		case share < singlePCPUShare:
-			runtime.GOMAXPROCS(1)
+			setProcCount(1)
 		}
 		previousAt, previousCPUTime = now, cpuTime
 	}
+}
+
+func setProcCount(count int) {
+	runtime.GOMAXPROCS(count)
+	yield.SetEnabled(count == 1)
 }
 
 func readCPUTime() time.Duration {

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -135,6 +136,7 @@ func (in *ingester) admitStaged(now time.Time) {
 	in.mergeStaged()
 	in.verifyStaged()
 	for index := range in.staged {
+		yield.ToPoller()
 		staged := &in.staged[index]
 		member := in.getSource(staged).Member
 		if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
@@ -325,6 +327,7 @@ func (in *ingester) recordDelivery(staged *stagedRange, isFresh bool, now time.T
 func (in *ingester) drainGate(now time.Time) {
 	var ranges []*block.HashedRange
 	err := in.gate.Drain(func(group []*causal.Entry) error {
+		yield.ToPoller()
 		ranges = ranges[:0]
 		for _, entry := range group {
 			ranges = append(ranges, entry.Range)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -114,6 +115,7 @@ func (d *frameDecoder) readFrame() (lane, []byte, error) {
 		if !isContinued {
 			return frameLane, d.joinChunks(frameLane), nil
 		}
+		yield.ToPoller()
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // maxDirectBulkBytes leaves the fragments of a pack to the writer goroutine. The caller's event loop would otherwise
@@ -77,6 +79,7 @@ func (l *link) runWriter() {
 		case <-l.sender.wakeup:
 		}
 		for l.writeBatch(true) && l.sender.finishBatch() {
+			yield.ToPoller()
 		}
 	}
 }

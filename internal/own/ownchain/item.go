@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // MaxRecordBytes limits the terms and the payload of one record together.
@@ -16,6 +17,8 @@ const MaxRecordBytes = 8 << 20
 
 const (
 	saltBytes = len(block.Salt{})
+	// largeContentBytes take 0.2 ms to hash.
+	largeContentBytes = 256 << 10
 	// maxItemBytes is the limit of the length field of a block's slot.
 	maxItemBytes = math.MaxUint16
 )
@@ -105,7 +108,14 @@ type Item struct {
 func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) {
 	terms, payload := &record.Terms, &record.Payload
 	content := bytes.Join([][]byte{terms.Salt[:], payload.Salt[:], terms.Content, payload.Content}, nil)
+	isLarge := len(content) >= largeContentBytes
+	if isLarge {
+		yield.ToPoller()
+	}
 	digests := record.Digests(creator)
+	if isLarge {
+		yield.ToPoller()
+	}
 	return Item{
 		Kind:            ItemRecord,
 		Header:          block.Header{Commitment: digests.Commitment(creator)},

@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 const (
@@ -299,9 +300,12 @@ func (l *Log) EndWrite() {
 func writeAndSync(file vfs.File, regions ...overwrite) error {
 	for _, region := range regions {
 		for offset, end := region.offset, region.offset+region.length; offset < end; {
-			data := region.data
-			if data == nil {
-				data = zeros[:min(end-offset, int64(len(zeros)))]
+			data := zeros[:min(end-offset, maxGrowthBytes)]
+			if region.data != nil {
+				data = region.data[offset-region.offset:][:len(data)]
+			}
+			if offset > region.offset {
+				yield.ToPoller()
 			}
 			if _, err := file.WriteAt(data, offset); err != nil {
 				return fmt.Errorf("write %d bytes at offset %d of the log: %w", len(data), offset, err)

@@ -1,0 +1,36 @@
+// Package yield lets a long computation on a process's only P give way to packets and completed fsyncs. The runtime
+// polls for those only when no goroutine is runnable, or every 10 ms, and runtime.Gosched leaves its caller runnable.
+// So each of an append's three or more wake-ups would wait for a whole tick. See journal/append-path.md.
+package yield
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// minInterval keeps the yields, of 1 to 5 µs each, below 2% of the computation.
+const minInterval = 300 * time.Microsecond
+
+var (
+	isEnabled atomic.Bool
+	startedAt = time.Now()
+	// yieldedAt is the time since startedAt at which the last yield ended.
+	yieldedAt atomic.Int64
+	getWaiter = sync.OnceValue(newWaiter)
+)
+
+// SetEnabled states whether the process has one P. Until then ToPoller does nothing.
+func SetEnabled(hasOneP bool) { isEnabled.Store(hasOneP) }
+
+// ToPoller runs the goroutines that wait for a ready descriptor, unless that has just happened. The caller must hold
+// no lock that they need.
+func ToPoller() {
+	if !isEnabled.Load() || time.Since(startedAt)-time.Duration(yieldedAt.Load()) < minInterval {
+		return
+	}
+	getWaiter()()
+	runtime.Gosched() // The poller may have put this goroutine before the others.
+	yieldedAt.Store(int64(time.Since(startedAt)))
+}
