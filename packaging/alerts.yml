@@ -171,6 +171,14 @@ groups:
         labels: { severity: critical }
         annotations: *disk_annotations
 
+      - alert: LaceSiteAway
+        expr: lace_site_away == 1 or lace_site_mismatch == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "New records at {{ $labels.instance }} may reach only one of two sites."
+          action: Start the node of the second site, restore its links, or give all three nodes the same mesh.sites. Until then, the loss of the first site loses records.
+
       - alert: LaceDiscardedData
         expr: lace_discarded_data == 1
         for: 1m

@@ -87,6 +87,17 @@ tests:
           - { labels: '{job="lace",instance="a"}', value: 10 }
           - { labels: '{job="lace",instance="b"}', value: 1 }
 
+  - name: a site that stays away raises an alert, and a restart does not
+    interval: 1m
+    input_series:
+      - { series: 'lace_site_away{job="lace",instance="a"}', values: 1x10 }
+      - { series: 'lace_site_away{job="lace",instance="b"}', values: 0x9 1 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LaceSiteAway",instance="a"}', value: 1 }
+
   - name: discarded data raises an alert until it is destroyed
     interval: 1m
     input_series:

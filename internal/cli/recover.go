@@ -14,7 +14,8 @@ import (
 )
 
 const survivorRisk = "The surviving node can lack the last acknowledged records, or all since it was stopped or cut off. " +
-	"Their blocks return as lost if a peer holds them. Otherwise their sequences are signed again, so that their receipts " +
+	"With mesh.sites, it lacks none unless its site was away. The blocks of missing records return as lost " +
+	"if a peer holds them. Otherwise their sequences are signed again, so that their receipts " +
 	"can convict the organization, and their erasures must be repeated. The lost disks can never return as members"
 
 type recoverReport struct {

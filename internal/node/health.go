@@ -135,6 +135,7 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	}
 	status.FinalizedVersion = i.Finalized.Get()
 	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
+	status.Problems = append(status.Problems, i.listSiteProblems()...)
 	if i.node.hasDiscardedData.Load() {
 		status.Problems = append(status.Problems, "destroy "+filepath.Join(i.node.directory.Path, datadir.Discarded)+
 			", which holds content from before a restore that no erasure reaches")
@@ -158,6 +159,19 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 			&lacev1.RetiredKey{Key: retired.Key.String(), Removable: retired.IsRemovable})
 	}
 	return status
+}
+
+func (i *instance) listSiteProblems() (problems []string) {
+	own := i.Sequencer.Status()
+	if own.IsSiteAway && i.node.config.Mesh.RequireTwoSites {
+		problems = append(problems, "the second site is away or lags, so mesh.require_two_sites refuses appends")
+	} else if own.IsSiteAway {
+		problems = append(problems, "the second site is away or lags, so new records are in one site only")
+	}
+	if own.HasSiteMismatch {
+		problems = append(problems, "a sibling has other mesh.sites or mesh.require_two_sites, and the leader's apply")
+	}
+	return problems
 }
 
 func describeWait(waitingFor string) error {

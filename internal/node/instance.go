@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/pki"
 )
 
@@ -96,6 +97,7 @@ func (i *instance) openCore() (err error) {
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
 		GetCPULoad:      n.cpuLoad.GetLoad,
 		Stages:          &n.stages,
+		Sites:           cluster.Sites{Names: n.config.Mesh.Sites, IsStrict: n.config.Mesh.RequireTwoSites},
 		UnknownPeerWait: transport.PeerRedialPeriod,
 		PackJobLimit:    coreCount * 3 / 4,
 		Bootstrap:       n.directory.IsBootstrap(), PublishInterval: n.config.Signing.PublishInterval.Duration,

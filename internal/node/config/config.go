@@ -49,6 +49,10 @@ type Mesh struct {
 	// Siblings are the addresses of the organization's three nodes, by node
 	// index. Empty means the member's endpoints in the roster.
 	Siblings []string `toml:"siblings,omitempty"`
+	// Sites, unless it is empty, names the data centre of each node, by node index. With two, a commit waits for both.
+	Sites []string `toml:"sites,omitempty"`
+	// RequireTwoSites refuses appends while one of two sites is away.
+	RequireTwoSites bool `toml:"require_two_sites,omitempty"`
 	// Proxy is the URL of a SOCKS5 or HTTP CONNECT proxy for the links that the node dials to other organizations.
 	Proxy string `toml:"proxy,omitempty"`
 	// Degree is the number of peers derived from the roster. With 0, only Peers are linked.

@@ -110,6 +110,9 @@ func TestErrorsNameTheLineOrKeyAndTheCause(t *testing.T) {
 		{`key = "api.key"`, ``, "api.key is required"},
 		{`index = 2`, `index = 3`, "mesh.peers[0].primary_node_index is 3"},
 		{`[mesh]`, "[mesh]\nsiblings = ['a:1', 'b:1']", "mesh.siblings has 2 addresses, expected 3"},
+		{`[mesh]`, "[mesh]\nsites = ['a', 'b']", "mesh.sites has 2 names, expected 3"},
+		{`[mesh]`, "[mesh]\nsites = ['a', 'b', ' ']", "mesh.sites[2] is empty"},
+		{`[mesh]`, "[mesh]\nsites = ['a', 'A', 'a ']\nrequire_two_sites = true", "at least two different names"},
 		{`[signing]`, "[[mesh.peers]]\nmember = 'SOCIÉTÉ'\n[signing]", "is listed twice"},
 	} {
 		_, err := loadText(t, t.TempDir(), strings.Replace(cleanFile, testCase.old, testCase.replacement, 1))

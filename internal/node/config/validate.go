@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -91,6 +92,7 @@ func (m *Mesh) validate(problems *problemList) {
 	for i, address := range m.Siblings {
 		problems.checkAddress(fmt.Sprintf("mesh.siblings[%d]", i), address, true)
 	}
+	m.validateSites(problems)
 	isListed := make(map[string]bool)
 	for i, peer := range m.Peers {
 		key := fmt.Sprintf("mesh.peers[%d]", i)
@@ -104,5 +106,19 @@ func (m *Mesh) validate(problems *problemList) {
 			problems.add("%s.primary_node_index is %d, expected 0, 1 or 2", key, peer.PrimaryNodeIndex)
 		}
 		problems.checkAddress(key+".address", peer.Address, false)
+	}
+}
+
+func (m *Mesh) validateSites(problems *problemList) {
+	// Two spellings of one name would count as two sites.
+	for i, name := range m.Sites {
+		if m.Sites[i] = strings.ToLower(strings.TrimSpace(name)); m.Sites[i] == "" {
+			problems.add("mesh.sites[%d] is empty, expected the name of that node's site", i)
+		}
+	}
+	if len(m.Sites) != 0 && len(m.Sites) != nodeCount {
+		problems.add("mesh.sites has %d names, expected %d: one per node index", len(m.Sites), nodeCount)
+	} else if m.RequireTwoSites && len(slices.Compact(slices.Clone(m.Sites))) < 2 {
+		problems.add("mesh.require_two_sites requires at least two different names in mesh.sites")
 	}
 }

@@ -77,6 +77,7 @@ type Options struct {
 	Process         *cluster.Process
 	SequencerRandom io.Reader
 	Bootstrap       bool
+	Sites           cluster.Sites
 	PublishInterval time.Duration
 	CheckpointBytes int64
 	StagedBytes     int
@@ -146,7 +147,7 @@ func Open(options Options) (*Core, error) {
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		StagedBytes:     options.StagedBytes,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
-		UnknownPeerWait: options.UnknownPeerWait, Space: options.Space, Finalized: c.Finalized,
+		UnknownPeerWait: options.UnknownPeerWait, Sites: options.Sites, Space: options.Space, Finalized: c.Finalized,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)

@@ -184,6 +184,8 @@ func (e emitter) collectQuorum(hasLeader bool) {
 func (e emitter) collectOwnChain(status sequencer.Status) {
 	e.collectQuorum(status.LeaderIndex >= 0)
 	e.emitFlag("leader", "Whether the node leads the own chain.", status.Role == sequencer.RoleLeader)
+	e.emitFlag("site_away", "Whether the node of the second site is away or lags.", status.IsSiteAway)
+	e.emitFlag("site_mismatch", "Whether a sibling has other settings of the sites.", status.HasSiteMismatch)
 	e.emitFlag("signing_alarm", "Whether the node has stopped signing.", status.Alarm != "")
 	e.emitGauge("own_committed_sequence", "Last own block that the node has applied.", float64(status.Head.Sequence))
 	e.emitGauge("own_published_sequence", "Last own block in the node's block store.", float64(status.PublishedSequence))

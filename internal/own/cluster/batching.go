@@ -25,6 +25,7 @@ type batcher struct {
 	*Options
 	siblings  siblings
 	consensus *consensus
+	sites     *siteGate
 
 	// batchedFollower is the follower whose entries are deferred, or nil.
 	batchedFollower *sibling
@@ -96,7 +97,8 @@ func (n *Node) SendDeferred(nodeIndex int, message clusterwire.Message) {
 
 // deferEntries reports whether entries, which were just queued for peer, may wait.
 func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
-	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil {
+	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil ||
+		b.sites.isRequired(peer) {
 		return false
 	}
 	other := b.siblings.getOther(peer)

@@ -59,6 +59,8 @@ type consensus struct {
 type followerState struct {
 	// awaitedIndex is the last entry that a request at the sibling waits for.
 	awaitedIndex uint64
+	// heldIndex is the last acknowledged entry that siteGate hides from Raft, or 0.
+	heldIndex    uint64
 	sentProgress clusterwire.Progress
 	staging      outgoingStages
 	// isProbeDue lets the next empty append through, which detects lost entries.

@@ -34,8 +34,9 @@ type fence struct {
 	siblings  siblings
 	consensus *consensus
 	record    *recordFile
-	// membership is part of each hello.
+	// membership and sites are part of each hello.
 	membership *clusterwire.Membership
+	sites      clusterwire.SiteRule
 
 	// incarnation is this process's. It is fixed once Raft has started.
 	incarnation clusterwire.Incarnation
@@ -168,7 +169,7 @@ func (f *fence) announce() {
 	isStalled := f.consensus.getStallTicks() >= stalledWriteTicks ||
 		f.record.isProbeOverdue() && f.record.isDurablyUnpaired()
 	hello := clusterwire.Hello{
-		Identities: f.record.Identities, Certificates: f.record.Certificates, Membership: *f.membership,
+		Identities: f.record.Identities, Certificates: f.record.Certificates, Membership: *f.membership, Sites: f.sites,
 		IsStarted: f.consensus.isStarted() && (!isStalled || f.record.isDurablyUnpaired()), IsStalled: isStalled,
 	}
 	for _, peer := range f.siblings {

@@ -15,6 +15,7 @@
 //	validation.go  input is checked, because the library trusts it
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
 //	progress.go    a follower commits what it and the leader have both synced
+//	sites.go       with two sites, a commit needs both
 //	barrier.go     linearizable reads do not use ReadIndex
 //	lag.go         a node is ready only while a barrier passes in time
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
@@ -120,6 +121,7 @@ type Options struct {
 	Bootstrap bool
 	// IsRestored reports that Directory has the mark of a restore.
 	IsRestored bool
+	Sites      Sites
 	Process    *Process
 	Graph      Graph
 	// OwnHead, unless it is zero, is the last own block in Graph, which holds its links until that block is verified.
@@ -154,6 +156,7 @@ type Node struct {
 	verifier  *linkVerifier
 
 	membership *membership
+	sites      *siteGate
 
 	leaderChangeCount uint64
 	// isExcluded is set once the node must no longer take part in Raft.
@@ -196,8 +199,10 @@ func Open(options Options) (*Node, error) {
 		Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election, isLeader: n.IsLeader,
 	}
 	n.paths = &pathMonitor{Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election}
-	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
-	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.sites = &siteGate{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.sites.loneIndex, n.fence.sites = options.Sites.FindLoneNode(), options.Sites.getRule()
+	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus, sites: n.sites}
+	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus, sites: n.sites}
 	n.barriers = &barriers{
 		Options:   n.options,
 		siblings:  n.siblings,
@@ -388,6 +393,7 @@ func (n *Node) Tick() {
 	n.paths.tick()
 	n.pairing.tick()
 	n.stopping.tick()
+	n.sites.tick()
 	n.batcher.tick(n.consensus.listResponsiveFollowers())
 	n.balancer.tick()
 	n.barriers.tick()
@@ -449,6 +455,9 @@ func (n *Node) advanceConsensus() error {
 }
 
 func (n *Node) advanceRound() error {
+	if err := n.sites.advance(); err != nil {
+		return err
+	}
 	if err := n.progress.commit(); err != nil {
 		return err
 	}
@@ -610,6 +619,7 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 		n.election.recordFollowerContact()
 	case raftpb.MsgAppResp:
 		n.election.recordFollowerContact()
+		return n.sites.admitResponse(peer, message), nil
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return n.election.admitVoteRequest(message), nil
 	case raftpb.MsgPreVoteResp:
@@ -662,6 +672,7 @@ func (n *Node) handleLeaderChange(isNewTerm bool) {
 		}
 	}
 	n.progress.announcedIndex = 0
+	n.sites.handleLeaderChange()
 	n.batcher.reset()
 	n.barriers.restart()
 	n.options.Application.HandleLeaderChange()

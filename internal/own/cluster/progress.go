@@ -18,6 +18,7 @@ type progressExchange struct {
 	*Options
 	siblings  siblings
 	consensus *consensus
+	sites     *siteGate
 
 	received clusterwire.Progress
 	// announcedIndex is the last entry that a follower may have committed by itself from this node's messages in
@@ -41,8 +42,8 @@ func (p *progressExchange) send() {
 	if !p.consensus.isLeader() {
 		return
 	}
-	durable, commit := p.Log.Durable().Index, p.consensus.commit
 	for _, peer := range p.siblings {
+		durable, commit := p.getDurableIndex(peer), p.consensus.commit
 		awaited, sent := peer.follower.awaitedIndex, peer.follower.sentProgress
 		// A follower needs no commit index for entries that it and the leader have both synced.
 		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex &&
@@ -57,15 +58,19 @@ func (p *progressExchange) send() {
 // attach adds new progress to a packet that leaves for peer anyway.
 func (p *progressExchange) attach(peer *sibling) {
 	sent := peer.follower.sentProgress
-	isNew := p.Log.Durable().Index > sent.DurableIndex || p.consensus.commit > sent.CommitIndex
-	if isNew && p.consensus.isLeader() {
+	if p.consensus.isLeader() && (p.getDurableIndex(peer) > sent.DurableIndex || p.consensus.commit > sent.CommitIndex) {
 		peer.send(p.announce(peer))
 	}
 }
 
+// getDurableIndex returns the last entry that peer may commit once it has synced it.
+func (p *progressExchange) getDurableIndex(peer *sibling) uint64 {
+	return p.sites.limit(peer, p.Log.Durable().Index)
+}
+
 // announce returns the current progress, and records that peer gets it.
 func (p *progressExchange) announce(peer *sibling) *clusterwire.Progress {
-	durable, sent := p.Log.Durable().Index, &peer.follower.sentProgress
+	durable, sent := p.getDurableIndex(peer), &peer.follower.sentProgress
 	*sent = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: p.consensus.commit}
 	p.announcedIndex = max(p.announcedIndex, durable)
 	return sent

@@ -137,6 +137,8 @@ func (m *Hello) code(c *binenc.Codec) {
 		m.Membership.Code(c)
 		c.CodeBool(&m.Membership.IsBootstrap)
 		c.CodeBool(&m.Membership.IsOverridden)
+		c.CodeInteger(&m.Sites.LoneRaftID)
+		c.CodeBool(&m.Sites.IsStrict)
 	} else if c.IsDecoding {
 		m.Membership.State = clusterid.Member
 	}

@@ -53,6 +53,14 @@ type Hello struct {
 	Ages [network.NodeCount]uint64
 	// Membership is that of a member of the cluster with the zero ID in protocol version 4.
 	Membership Membership
+	Sites      SiteRule
+}
+
+// SiteRule is what the sender's configuration makes it wait for if it leads.
+type SiteRule struct {
+	// LoneRaftID is 1 more than the index of the node whose siblings share another site, or 0.
+	LoneRaftID uint64
+	IsStrict   bool
 }
 
 // Membership says which cluster the sender belongs to.

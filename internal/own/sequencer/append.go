@@ -108,6 +108,9 @@ func (s *Sequencer) startBatches(batches []*appendBatch) error {
 	if refusal == nil && !s.space.mayAppend() {
 		refusal = errLowSpace
 	}
+	if err := s.node.CheckSites(); refusal == nil && err != nil {
+		refusal = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
 	for _, batch := range batches {
 		if refusal != nil {
 			batch.operation.fail(fmt.Errorf("%w; %w", refusal, ErrNotSubmitted))

@@ -104,6 +104,7 @@ type Options struct {
 	// a peer that was admitted after the backup can deliver its admission. It also outlasts the pending own ranges
 	// of members that are no peers.
 	UnknownPeerWait time.Duration
+	Sites           cluster.Sites
 	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration
 	// WitnessInterval is how long the chain stays idle before an empty block
@@ -211,6 +212,7 @@ func New(options Options) (*Sequencer, error) {
 		Random:      random,
 		Logger:      options.Logger,
 		Bootstrap:   options.Bootstrap,
+		Sites:       options.Sites,
 		IsRestored:  options.IsRestored,
 		OwnHead:     options.getUnverifiedHead(),
 	})

@@ -36,6 +36,8 @@ func (s *Sequencer) updateStatus() {
 		LeaderIndex:        s.node.LeaderIndex(),
 		Term:               s.node.Term(),
 		ClusterID:          s.node.ClusterID(),
+		IsSiteAway:         s.node.IsSiteAway(),
+		HasSiteMismatch:    s.node.HasSiteMismatch(),
 		IsPaired:           s.node.IsPaired(),
 		HasPairingState:    s.node.HasPairingState(),
 		Head:               chain.Head(),

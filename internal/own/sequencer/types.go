@@ -146,6 +146,10 @@ type Status struct {
 	ConfirmationWait recovery.Reason
 	// ClusterID changes with each restore that the nodes know of, and only while the chain is unconfirmed.
 	ClusterID clusterid.ID
+	// IsSiteAway reports that commits reach only one of two sites, or none if Options.Sites is strict.
+	IsSiteAway bool
+	// HasSiteMismatch reports a sibling with other Options.Sites.
+	HasSiteMismatch bool
 	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.
 	// Either can then restart. HasPairingState also holds while a pairing begins or ends.
 	IsPaired, HasPairingState bool

@@ -145,3 +145,33 @@ func TestLossOfTwoNodesNeedsOneCommandThatBoundsTheLoss(t *testing.T) {
 		t.Errorf("the peer has the evidence %v and error %v, expected neither", evidence, err)
 	}
 }
+
+func TestLossOfEitherSiteLosesNoAcknowledgedRecord(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o, peer := organizations[0], organizations[1]
+	isCut, link := o.separateSites()
+	for nodeIndex := range o.Nodes {
+		o.addMeshSettings(nodeIndex, `sites = ["east", "east", "west"]`+"\n")
+	}
+	startAll(organizations...)
+
+	t.Log("the second site is lost")
+	payloadByID := map[string]string{o.appendRecord().String(): "record"}
+	o.killNodes(2)
+	requireNoError(t, os.RemoveAll(o.Nodes[2].DataDirectory))
+	payloadByID[o.appendRecord().String()] = "record"
+	o.waitForMonitoring(0, "/metrics", http.StatusOK, "lace_site_away 1")
+	o.killNodes(0, 1)
+	// A loaded machine can keep the lone node from an entry for a second, which only this setting outlasts.
+	for nodeIndex := range o.Nodes {
+		o.addMeshSettings(nodeIndex, "require_two_sites = true\n")
+	}
+	startAll(o)
+
+	t.Log("the first site is lost")
+	maps.Copy(payloadByID, o.destroyFirstSite(isCut, link))
+	o.recoverFromSecondSite()
+	o.checkContent(payloadByID)
+	peer.waitForBlock(t, o.appendRecord().String())
+}

@@ -197,6 +197,10 @@ func (o *Organization) emptyDiscardedDisks() {
 	for _, node := range o.listRunning() {
 		if marks := (datadir.Marks{FS: node.Disk.FS(), Path: dataDirectory}); marks.HasDiscardedData() {
 			_ = marks.FS.RemoveAll(path.Join(dataDirectory, datadir.Discarded)) // The next round repeats it.
+			node.isRemovalUnsynced = true
+		}
+		if node.isRemovalUnsynced {
+			node.isRemovalUnsynced = durable.SyncDirectory(node.Disk.FS(), dataDirectory) != nil
 		}
 		waitingFor := node.Core().Sequencer.Status().WaitingFor
 		isAsking := strings.Contains(waitingFor, "empty its data directory") ||

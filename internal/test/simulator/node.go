@@ -60,6 +60,8 @@ type Node struct {
 	dataLossCount int
 	// hasDiscarded is set from the first cluster.ErrDiscarded.
 	hasDiscarded bool
+	// isRemovalUnsynced is set until the operator's removal of the discarded data is durable.
+	isRemovalUnsynced bool
 	// outbidLossCount is the organization's sum of dataLossCount at the node's last cluster.ErrOutbid.
 	outbidLossCount int
 	// processCount numbers the node's processes.
@@ -138,6 +140,7 @@ func (n *Node) Start() {
 		Bootstrap:       true,
 		Archive:         started.archive,
 		WindowBytes:     s.config.WindowBytes,
+		Sites:           cluster.Sites{Names: s.config.Sites},
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		StagedBytes:     s.config.StagedBytes,

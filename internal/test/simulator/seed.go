@@ -51,6 +51,7 @@ func runSeed(reporter Reporter, variant Config) Result {
 	if config.HasArchives = variant.HasArchives; config.HasArchives {
 		config.SegmentBytes = 1 << (10 + seed%2)
 	}
+	config.Sites = [...][]string{nil, nil, nil, nil, {"a", "a", "b"}, {"a", "b", "a"}, {"b", "a", "a"}}[seed%7]
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)

@@ -59,6 +59,8 @@ type Config struct {
 	RedundantEntry  bool
 	// SpareCPUPeriod, unless it is 0, is how long each node alternately has and lacks CPU time to spare.
 	SpareCPUPeriod time.Duration
+	// Sites has the site of each node index, in every organization.
+	Sites []string
 	// StartsAtPreviousVersion limits each node's links to protocol.Previous, until Node.SetVersion.
 	StartsAtPreviousVersion bool
 	// HasArchives gives each organization an object store, beside which about WindowBytes stay on each node.
