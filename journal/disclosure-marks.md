@@ -24,8 +24,8 @@ Bug 167's entry had rejected the mark for three reasons. What became of them:
 
 1. *Each disclosure becomes a write.* Only the first of a record from `Append`, and an export marks a page in one item. A proposal has a
    tag, counts as disclosed, and writes nothing more.
-2. *A restore loses marks.* A missing mark counts only in the history of the chain in which the record was appended. Four bytes of the
-   metadata salt are a hash of that history, as eight already were of the key's owner. This needs no stored state, no entry at a restore, and
+2. *A restore loses marks.* A missing mark counts only in the cluster that has appended the record. Four bytes of the
+   metadata salt are a hash of that cluster's ID, which each restore replaces, as eight already were of the key's owner. This needs no stored state, no entry at a restore, and
    no change of the record's item. It also covers the upgrade: no salt is bound until the organization has finalized it. A watermark
    entry would have had to precede the first erasure after each restore.
 3. *An application that discloses everything still searches.* True, and inherent in the tags. With a rule it searches only the parties.

@@ -91,11 +91,11 @@ func TestJSONElementsInsideStringsAreNotCounted(t *testing.T) {
 
 func TestDecisionCallsBeyondTheirLimitAreRefusedWhileAppendsAreAdmitted(t *testing.T) {
 	controller := NewController(0)
-	var first context.Context
+	var first *Call
 	for range MaxDecisionCalls {
 		ctx, err := openCall(t, controller, Decision, "")
 		check(t, err)
-		first = cmp.Or(first, ctx)
+		first = cmp.Or(first, GetCall(ctx))
 	}
 	if _, err := openCall(t, controller, Decision, ""); err == nil {
 		t.Error("a call beyond the limit is admitted")
@@ -103,7 +103,7 @@ func TestDecisionCallsBeyondTheirLimitAreRefusedWhileAppendsAreAdmitted(t *testi
 	_, err := openCall(t, controller, Urgent, "")
 	check(t, err)
 	// A verdict that waits for a block leaves its slot.
-	check(t, GetCall(first).BeginWait())
+	check(t, first.BeginWait())
 	_, err = openCall(t, controller, Decision, "")
 	check(t, err)
 }

@@ -96,9 +96,9 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 		results:   make([]AppendResult, len(requests)),
 		done:      done,
 	}
-	now, history := s.executor.Now(), s.getTrackingHistory()
+	now, trackingNonce := s.executor.Now(), s.getTrackingNonce()
 	for i := range requests {
-		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now, history)
+		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now, trackingNonce)
 	}
 	return batch
 }
@@ -153,8 +153,8 @@ type appender struct {
 	onResolved func(*appendBatch)
 }
 
-// prepareRecord salts and hashes a record on the caller's goroutine. history is from getTrackingHistory.
-func (a *appender) prepareRecord(request *AppendRequest, now time.Time, history *uint64) (appendRecord, error) {
+// prepareRecord salts and hashes a record on the caller's goroutine. trackingNonce is from getTrackingNonce.
+func (a *appender) prepareRecord(request *AppendRequest, now time.Time, trackingNonce *uint64) (appendRecord, error) {
 	metadata := block.Metadata{Kind: request.Kind, RecordedAt: now, EffectiveAt: request.EffectiveAt}
 	if err := validateRequest(request, &metadata); err != nil {
 		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -163,8 +163,8 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time, history 
 	if err != nil {
 		return appendRecord{}, err
 	}
-	if history != nil && len(request.Tags) == 0 {
-		record.Metadata.Salt = bindHistory(record.Metadata.Salt, *history)
+	if trackingNonce != nil && len(request.Tags) == 0 {
+		record.Metadata.Salt = bindCluster(record.Metadata.Salt, *trackingNonce)
 	}
 	record.Metadata.Salt = bindKeyOwner(record.Metadata.Salt, request.KeyOwner)
 	item, content := ownchain.NewRecordItem(a.member, record)

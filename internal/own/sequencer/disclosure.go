@@ -24,18 +24,18 @@ const (
 	trackingOffset = trackingEnd - 4
 )
 
-// bindHistory returns salt with four bytes replaced by a digest of its start and history.
-func bindHistory(salt block.Salt, history uint64) block.Salt {
+// bindCluster returns salt with four bytes replaced by a digest of its start and the nonce of a cluster ID.
+func bindCluster(salt block.Salt, nonce uint64) block.Salt {
 	var input [len(trackingDomain) + trackingOffset + 8]byte
 	data := append(append(input[:0], trackingDomain...), salt[:trackingOffset]...)
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(data, history))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(data, nonce))
 	copy(salt[trackingOffset:trackingEnd], digest[:])
 	return salt
 }
 
-// getTrackingHistory returns the history for the records that are appended now, or nil while a sibling may run a release
+// getTrackingNonce returns the nonce for the records that are appended now, or nil while a sibling may run a release
 // without marks. It runs on any goroutine. An outdated result only leaves those records untracked.
-func (s *Sequencer) getTrackingHistory() *uint64 {
+func (s *Sequencer) getTrackingNonce() *uint64 {
 	if s.finalized.Get() < protocol.V5 {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (s *Sequencer) getTrackingHistory() *uint64 {
 func (s *Sequencer) setUndisclosed(content *Content) {
 	salt := content.Record.Metadata.Salt
 	content.IsUndisclosed = content.State == ContentAvailable && len(content.Tags) == 0 && !content.HasDisclosureMark &&
-		bindHistory(salt, s.node.ClusterID().Nonce) == salt
+		bindCluster(salt, s.node.ClusterID().Nonce) == salt
 }
 
 // MarkDisclosed must succeed before the terms salt of a record with Content.IsUndisclosed leaves the node. It appends no

@@ -46,8 +46,8 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 		}
 	}
 	if _, stderr, err := tryLace(t, "--profile", o.Profile, "erase", id); err != nil ||
-		!strings.Contains(stderr, "an attempt of this command whose response was lost") {
-		t.Errorf("a repeated erasure prints %q with error %v, expected a note about a lost response", stderr, err)
+		!strings.Contains(stderr, "it was erased earlier") {
+		t.Errorf("a repeated erasure prints %q with error %v, expected a note about the earlier one", stderr, err)
 	}
 	o.waitForBlock(t, id)
 	leaderIndex := o.findLeader()
