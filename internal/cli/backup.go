@@ -11,6 +11,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -26,11 +27,15 @@ func newBackupCommand(env *environment) *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Download and verify a backup of a running node",
 		Long: `Download and verify a backup of a running node. FILE appears only once it is complete.
-It holds the organization's content, unencrypted, and no key. The token needs the rights
-administer and read_content.`,
+With - it goes to standard output, and is complete only if the command succeeds. It holds the
+organization's content, unencrypted, and no key. The token needs the rights administer and read_content.`,
 		Args: cobra.ExactArgs(1),
 	}
-	nodeIndex := command.Flags().Int("node", 0, "`index` of the node to back up")
+	nodeIndex := command.Flags().Int(
+		"node",
+		0,
+		"`index` of the node to back up; the default is the first that can serve it",
+	)
 	omitsGraph := command.Flags().Bool(
 		"without-graph",
 		false,
@@ -40,15 +45,31 @@ administer and read_content.`,
 		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {
 			return err
 		}
-		if err := checkReplaceable(arguments[0], backup.ReadManifest); err != nil {
+		nodeIndexes := []int{*nodeIndex}
+		for index := 1; index < api.NodeCount() && !command.Flags().Changed("node"); index++ {
+			nodeIndexes = append(nodeIndexes, index)
+		}
+		var manifest backup.Manifest
+		download := func(file io.Writer) (err error) {
+			manifest, err = downloadBackup(command.Context(), env, api, nodeIndexes, !*omitsGraph, file)
 			return err
 		}
-		manifest, err := downloadBackup(command.Context(), env, api, *nodeIndex, !*omitsGraph, arguments[0])
-		if err != nil {
+		report, name := env, arguments[0]
+		if name == "-" {
+			if file, isFile := env.stdout.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+				return errors.New("standard output is a terminal; redirect it, or name a file")
+			}
+			report, name = &environment{stdout: env.stderr, isJSON: env.isJSON}, "standard output"
+			if err := download(env.stdout); err != nil {
+				return err
+			}
+		} else if err := checkReplaceable(name, backup.ReadManifest); err != nil {
+			return err
+		} else if err := durable.StreamFile(name, durable.PrivateMode, download); err != nil {
 			return err
 		}
-		return env.printResult(manifest, func(w io.Writer) {
-			fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest))
+		return report.printResult(manifest, func(w io.Writer) {
+			fmt.Fprintf(w, "wrote %s: %s\n", name, describeBackup(manifest))
 			if *omitsGraph && manifest.HasGraph {
 				fmt.Fprintln(w, "it includes the graph despite --without-graph, because no peer could return it")
 			} else if !*omitsGraph && !manifest.HasGraph {
@@ -59,28 +80,34 @@ administer and read_content.`,
 	return command
 }
 
+// downloadBackup writes to output the backup of the first of nodeIndexes that begins one.
 func downloadBackup(
 	ctx context.Context,
 	env *environment,
 	api *client.Client,
-	nodeIndex int,
+	nodeIndexes []int,
 	includesGraph bool,
-	path string,
-) (manifest backup.Manifest, err error) {
-	err = durable.StreamFile(path, durable.PrivateMode, func(file io.Writer) error {
-		stream, err := api.OpenBackup(ctx, nodeIndex, includesGraph)
-		if err != nil {
-			return err
+	output io.Writer,
+) (backup.Manifest, error) {
+	stream, err := api.OpenBackup(ctx, nodeIndexes[0], includesGraph)
+	refusals := []error{err}
+	for _, nodeIndex := range nodeIndexes[1:] {
+		if err != nil && ctx.Err() == nil {
+			stream, err = api.OpenBackup(ctx, nodeIndex, includesGraph)
+			refusals = append(refusals, err)
 		}
-		defer stream.Close()
-		bar := env.newProgressBar("downloading", -1, progressbar.OptionShowBytes(true))
-		defer func() { _ = bar.Finish() }()
-		saved := io.TeeReader(stream, io.MultiWriter(file, bar))
-		if manifest, err = backup.Verify(saved); err == nil {
-			_, err = io.Copy(io.Discard, saved)
-		}
-		return err
-	})
+	}
+	if err != nil {
+		return backup.Manifest{}, errors.Join(refusals...)
+	}
+	defer stream.Close()
+	bar := env.newProgressBar("downloading", -1, progressbar.OptionShowBytes(true))
+	defer func() { _ = bar.Finish() }()
+	saved := io.TeeReader(stream, io.MultiWriter(output, bar))
+	manifest, err := backup.Verify(saved)
+	if err == nil {
+		_, err = io.Copy(io.Discard, saved)
+	}
 	return manifest, err
 }
 
@@ -97,23 +124,27 @@ func newRestoreCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE --config FILE",
 		Short: "Fill a stopped node's empty data directory from a backup",
-		Long: `Fill a stopped node's empty data directory from a backup of any node of its organization.
-This is needed only when all three nodes have lost their data: one empty node recovers from its siblings.`,
+		Long: `Fill a stopped node's empty data directory from a backup of any node of its organization, or with -
+from standard input. This is needed only when all three nodes have lost their data: one empty node recovers from its siblings.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isBarred := command.Flags().Bool("barred", false,
 		"keep every own block, because the member was convicted or revoked after the backup")
 	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, arguments []string) error {
-		file, err := os.Open(arguments[0])
-		if err != nil {
-			return err
+		file, size := env.stdin, int64(-1)
+		if arguments[0] != "-" {
+			opened, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer opened.Close() //nolint:errcheck // The file is only read.
+			info, err := opened.Stat()
+			if err != nil {
+				return err
+			}
+			file, size = opened, max(info.Size(), 1)
 		}
-		defer file.Close() //nolint:errcheck // The file is only read.
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
+		bar := env.newProgressBar("restoring", size, progressbar.OptionShowBytes(true))
 		prepare := func(staging, secondStaging string) error {
 			if *isBarred {
 				return nil

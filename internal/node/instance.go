@@ -123,6 +123,7 @@ func (i *instance) startAPI() (err error) {
 		IsReady:              func() bool { return !hasFailure(n.checkReadiness()) },
 		WriteBackup: backup.Source{
 			Core: i.Core, Self: n.setup.Load().Self, FS: n.options.FS, DataDirectory: n.directory.Path,
+			CoreCount: coreCount,
 		}.Write,
 	})
 	return err

@@ -35,6 +35,8 @@ type Source struct {
 	Self          network.Peer
 	FS            vfs.FS
 	DataDirectory string
+	// CoreCount is the number of cores that the node may use, or 0 for a backup at full speed.
+	CoreCount int
 }
 
 // Write streams an archive of the node's data to w. The own chain comes first,
@@ -55,7 +57,7 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 	// A restore without the graph has left it empty for good.
 	lacksGraph := isBarred && s.Core.Store.Durable().Head(s.Self.Member).Sequence == 0 &&
 		s.Core.Sequencer.Status().Head.Sequence > 0
-	archive, err := newArchiveWriter(w, Manifest{
+	archive, err := newArchiveWriter(newThrottle(ctx, w, s.CoreCount), Manifest{
 		Network: s.Core.Replica.Roster().NetworkID(), Member: s.Self.Member, NodeIndex: s.Self.NodeIndex,
 		CreatedAt: time.Now().UTC().Truncate(time.Second), HasGraph: includesGraph && !lacksGraph,
 	})

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -321,5 +322,31 @@ func TestBackupOfASoleMemberAlwaysHasItsGraph(t *testing.T) {
 	runLace(t, "restore", path, "--config", node.Config)
 	if report := runLace(t, "check", "--config", node.Config); !strings.Contains(report, "1 blocks under 1 signatures") {
 		t.Errorf("the restored directory has the report %q, expected one signed block", report)
+	}
+}
+
+func TestBackupThroughAPipeUsesAnotherNodeIfTheFirstIsDown(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	o.appendRecord()
+	o.killNodes(0)
+	o.appendRecord()
+	requireLaceFails(t, "node 0", "--profile", o.Profile, "backup", "-", "--node", "0")
+	archive, report, err := tryLace(t, "--profile", o.Profile, "backup", "-")
+	if err != nil || !strings.Contains(report, "wrote standard output: node") {
+		t.Fatalf("the backup reports %q with error %v", report, err)
+	}
+	node := o.Nodes[0]
+	for _, input := range []string{archive[:len(archive)/2], archive} {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		restore := exec.CommandContext(newContext(t), executable, "restore", "-", "--config", node.Config)
+		restore.Stdin = strings.NewReader(input)
+		if output, err := restore.CombinedOutput(); (err == nil) != (input == archive) {
+			t.Fatalf("the restore of %d of %d bytes prints %q with error %v", len(input), len(archive), output, err)
+		}
+	}
+	if report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config); report.RecordCount != 2 {
+		t.Errorf("the report is %+v, expected two records", report)
 	}
 }
