@@ -52,8 +52,9 @@ On 4 cores of a shared 32-core VM, with `e5fe6420` as the previous release.
 | `TestRollingUpgradeKeepsEveryPromise`: 3 organizations, 10 restarts, about 3,000 records | 31 s. Longest append, retries included, 89 ms; longest visibility delay 172 ms |
 | Four of those at once on the same cores | 54 s. Longest append 805 to 882 ms in the three without a planted bug. The checker fails over at random, after 500 ms |
 | `lacecheck` with `upgrade` and ten more faults on the mixed network: 31,030 records | No violation. Longest append of the upgrade 115 ms |
+| The same after the cluster ID, the archive and the other version 5 changes, twice, with 8 and 10 faults | No violation. Longest append of the upgrade 160 and 183 ms |
 | `rolling-upgrade.json`: the Go client, 1,200 appends/s, 40 ms between organizations | Longest acknowledgement 55 ms, longest visibility 352 ms |
-| `TestSeedsOfMixedVersions`, 800 seeds | No violation |
+| `TestSeedsOfMixedVersions` | No violation in 800 seeds before the cluster ID. With it, seed 193 of 300 waits for `lace recover`: an override at the first start, and then a corrupt ID |
 
 CI runs the first alone, so that its limit of 2 s does not depend on the other tests.
 
