@@ -60,7 +60,8 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
 			ArchiveDirectory: archive, Archive: objects, SkipsArchive: *skipsArchive,
-			FS: vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
+			CreateTemporary: vfs.CreateTemporary,
+			FS:              vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {
 				if bar.State().Description != stage {

@@ -108,8 +108,8 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 			stream = &authorizedStream{ServerStream: stream, authorize: authorize, checksSends: checksSends}
 		}
 		if required.class == admission.ReadStream {
-			admission.GetCall(ctx).InterruptOnError(authorize)
 			ctx = s.returning.markContext(ctx)
+			admission.GetCall(ctx).InterruptOnError(authorize)
 		}
 		if required.needs != stateAny || required.showsDocuments {
 			stream = &barrierStream{ServerStream: stream, ctx: ctx, backend: s, policy: required}

@@ -5,19 +5,15 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// A step sleeps for rowPause after rowsPerPause rows, which take about 2 ms. On one core, each hop of a block or an append
-// would otherwise wait for a time slice of 10 ms, and only a sleep lets the runtime poll the sockets.
-const (
-	rowsPerPause = 64
-	rowPause     = 200 * time.Microsecond
-)
+// rowsPerYield take about 0.5 ms. On one core, each hop of a block or an append would otherwise wait for a time slice.
+const rowsPerYield = 16
 
 // batch is the work of one step, which takes effect with its checkpoint.
 type batch struct {
@@ -233,6 +229,7 @@ func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match
 		if c.row.answers, err = b.finder.addSource(c.row.proposal, c.row.answers, c.source); err != nil {
 			return err
 		}
+		yield.ToPoller()
 	}
 	return b.updateRows(ctx, stored, lookups)
 }
@@ -245,7 +242,7 @@ type candidate struct {
 
 // updateRows runs the lookups, and stores their rows as of the position.
 func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup) error {
-	for part := range slices.Chunk(lookups, rowsPerPause) {
+	for part := range slices.Chunk(lookups, rowsPerYield) {
 		// The tags are awaited before they are looked up, so that no verdict falls between the two.
 		for _, l := range part {
 			b.matcher.replaceExpected(l.row.record.Sequence, nil, l.listTagBits())
@@ -257,9 +254,7 @@ func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup)
 		if err != nil {
 			return err
 		}
-		if len(part) == rowsPerPause && !b.tracker.isRebuilding.Load() {
-			time.Sleep(rowPause)
-		}
+		yield.ToPoller()
 	}
 	return nil
 }

@@ -115,11 +115,11 @@ func TestWorkOfAnErasureIsIndependentOfOtherMembers(t *testing.T) {
 			testnetwork.Must(n.decideOn(foreign, block.VerdictApprove)).ID,
 			n.chain.append(t.Context(), sequencer.AppendRequest{Terms: []byte("terms")}).ID,
 		}
-		n.own.records[ids[3].Sequence-1].IsUndisclosed = true
 		answer(n.chains[1], foreign, block.VerdictCommit)
 		n.receive(n.chains...)
 		n.waitForTracker()
 		n.stopTracker()
+		n.own.records[ids[3].Sequence-1].IsUndisclosed = true
 		// A use of the index or of the barrier would panic.
 		n.own.readCount, n.finder.index = 0, nil
 		if must(t, n.checkErasable(t.Context(), ids, nil)); n.own.readCount > 2 {

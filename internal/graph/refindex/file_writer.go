@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // syncStepPages (1 MiB) bounds the unsynced part of a file, whose fsync delays those of the logs.
@@ -26,6 +27,7 @@ func (d directory) createPageWriter(name string) (*pageWriter, error) {
 }
 
 func (w *pageWriter) writePage(page []byte) error {
+	yield.ToPoller()
 	_, err := w.buffer.Write(page)
 	if w.pageCount++; err == nil && w.pageCount%syncStepPages == 0 {
 		return w.sync()

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/roster"
@@ -170,6 +171,7 @@ func (x *Index) query(ctx context.Context, read func() error) error {
 		if isComplete, err := x.advance(read); isComplete || err != nil {
 			return err
 		}
+		yield.ToPoller()
 	}
 	return errors.Join(ErrBehind, ctx.Err())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -36,6 +37,10 @@ type Tracker struct {
 	// firstSequences holds the first descendant of the target in each eligible chain.
 	firstSequences               map[block.MemberID]uint64
 	scannedBytes, nextCheckBytes int
+	// isCandidateActive is set if the log since the last check has had a block of a member that is not yet a witness.
+	isCandidateActive bool
+	// readSequences has, for some of those members, a block that precedes position.
+	readSequences map[block.MemberID]uint64
 }
 
 // NewTracker returns a tracker for a block that view contains. Only the chains of the members in
@@ -53,6 +58,9 @@ func NewTracker(view blockstore.View, target block.ID, eligible []block.MemberID
 		rewriteCount:   rewriteCount,
 		eligible:       map[block.MemberID]bool{},
 		firstSequences: map[block.MemberID]uint64{},
+		readSequences:  map[block.MemberID]uint64{},
+		// At the peak, a block enters every chain within seconds.
+		isCandidateActive: true,
 	}
 	for _, member := range eligible {
 		t.eligible[member] = true
@@ -75,13 +83,14 @@ func (t *Tracker) Advance() error {
 		// A merge or a repair has moved the groups within a segment, so readGroups may have skipped some.
 		t.position, t.scanner, t.rewriteCount = t.view.GetStablePosition(position), nil, rewriteCount
 		t.firstSequences, t.scannedBytes, t.nextCheckBytes = found, scannedBytes, 0
+		clear(t.readSequences)
 	}
 }
 
 func (t *Tracker) readGroups() error {
 	for len(t.firstSequences) < len(t.eligible) {
 		if t.scannedBytes >= t.nextCheckBytes {
-			if hasCandidate, err := t.hasUnreadCandidate(); !hasCandidate || err != nil {
+			if hasCandidate, err := t.skipToCandidate(); !hasCandidate || err != nil {
 				t.scanner = nil // frees its buffers
 				return err
 			}
@@ -121,20 +130,56 @@ func (t *Tracker) peekGroup() (group blockstore.Group, err error) {
 	return group, err
 }
 
-// hasUnreadCandidate reports whether a member that is not yet a witness has a block at position or
-// after it. Without this check, one offline member would cost a scan to the work limit.
-func (t *Tracker) hasUnreadCandidate() (bool, error) {
+// skipToCandidate reports whether a member that is not yet a witness has a block at position or after it. Only such
+// a block can change the result, so it moves position to the first, unless they keep arriving anyway. Without that, a
+// member that is offline, was so for a while, or was admitted later would cost a scan to the work limit.
+func (t *Tracker) skipToCandidate() (hasCandidate bool, _ error) {
+	wasCandidateActive, earliest := t.isCandidateActive, blockstore.GroupPosition(math.MaxUint64)
+	t.isCandidateActive = false
 	for member := range t.eligible {
-		if _, isWitness := t.firstSequences[member]; isWitness {
+		head := t.view.Head(member)
+		if _, isWitness := t.firstSequences[member]; isWitness || head.Sequence == 0 {
 			continue
 		}
-		if head := t.view.Head(member); head.Sequence > 0 {
-			if isRead, err := t.view.IsStoredBefore(head, t.position); !isRead {
-				return true, err
-			}
+		isRead, err := t.view.IsStoredBefore(head, t.position)
+		if isRead {
+			continue
+		}
+		if wasCandidateActive || err != nil {
+			return true, err
+		}
+		next, err := t.locateUnread(head)
+		if err != nil {
+			return true, err
+		}
+		hasCandidate, earliest = true, min(earliest, next)
+	}
+	if hasCandidate && earliest > t.position {
+		t.position, t.scanner = earliest, nil
+	}
+	return hasCandidate, nil
+}
+
+// locateUnread returns the position of the first block up to head that does not precede position. head does not.
+func (t *Tracker) locateUnread(head block.ID) (blockstore.GroupPosition, error) {
+	read, unread := t.readSequences[head.Creator], head
+	// The successor of a block that an earlier search has found is tried first.
+	for sequence := read + 1; sequence < unread.Sequence; sequence = read + (unread.Sequence-read+1)/2 {
+		hash, err := t.view.HashAt(head.Creator, sequence)
+		if err != nil {
+			return 0, err
+		}
+		probed := block.ID{Creator: head.Creator, Sequence: sequence, Hash: hash}
+		if isRead, err := t.view.IsStoredBefore(probed, t.position); err != nil {
+			return 0, err
+		} else if isRead {
+			read = sequence
+		} else {
+			unread = probed
 		}
 	}
-	return false, nil
+	t.readSequences[head.Creator] = read
+	return t.view.LocateGroup(unread)
 }
 
 // CountWitnesses returns the number of members, other than its creator, that contain the target.
@@ -159,6 +204,7 @@ func (t *Tracker) visitRanges(ranges []block.Range) (changed bool) {
 		if found && first <= r.First || !t.eligible[r.Creator] {
 			continue
 		}
+		t.isCandidateActive = true
 		for sequence, pointer := range r.Pointers() {
 			if found && sequence >= first {
 				break

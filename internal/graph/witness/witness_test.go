@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -50,7 +51,7 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 				trackers[target] = testnetwork.Must(NewTracker(store.Durable(), target, eligible))
 			}
 			for _, tracker := range trackers {
-				tracker.nextCheckBytes = 0 // these logs are shorter than checkIntervalBytes
+				tracker.nextCheckBytes, tracker.isCandidateActive = 0, false // these logs are shorter than checkIntervalBytes
 				if err := tracker.Advance(); err != nil {
 					t.Fatal(err)
 				}
@@ -117,6 +118,42 @@ func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
 	expose(offline.Publish())
 	if err := tracker.Advance(); err != nil || tracker.CountWitnesses() != 1 {
 		t.Errorf("block has %d witnesses with error %v after a member returned, expected 1", tracker.CountWitnesses(), err)
+	}
+}
+
+func TestTrackerSkipsTheLogInWhichNoMemberCanBecomeAWitness(t *testing.T) {
+	for _, rangeCount := range []int{30, 300} {
+		network := testnetwork.New(1, 3)
+		creator, returning := network.Members[0].NewChain(), network.Members[1].NewChain()
+		store := testnetwork.Must(
+			blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}),
+		)
+		expose := func(signed *block.HashedRange) block.ID {
+			testnetwork.Must(0, testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)))
+			return signed.LastID()
+		}
+		expose(returning.Extend(700))
+		target, expected := expose(creator.Extend(1)), map[block.MemberID]uint64{}
+		for _, late := range []*testnetwork.Chain{returning, network.Members[2].NewChain()} {
+			for range rangeCount {
+				expose(creator.Extend(1000))
+			}
+			expose(late.Extend(5))
+			first := expose(late.Extend(1, creator.Head()))
+			expected[first.Creator] = first.Sequence
+			expose(late.Extend(300))
+		}
+		eligible := append(slices.Collect(maps.Keys(expected)), target.Creator)
+		tracker := testnetwork.Must(NewTracker(store.Durable(), target, eligible))
+		if err := tracker.Advance(); err != nil || tracker.scannedBytes > 512<<10 {
+			t.Errorf("tracker read %d bytes with error %v, expected at most 512 KiB", tracker.scannedBytes, err)
+		}
+		for member, expectedSequence := range expected {
+			if sequence, _ := tracker.GetFirstSequence(member); sequence != expectedSequence {
+				t.Errorf("%s witnesses from sequence %d, expected %d", member, sequence, expectedSequence)
+			}
+		}
+		store.Close()
 	}
 }
 

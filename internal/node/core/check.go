@@ -39,6 +39,8 @@ type CheckOptions struct {
 	SkipsArchive bool
 	// ArchiveDirectory is blockstore.Options.ArchiveDirectory.
 	ArchiveDirectory string
+	// CreateTemporary is that of ownchain.Options.
+	CreateTemporary func() (vfs.File, error)
 	// Roster is the roster before the updates that the data directory holds.
 	Roster *roster.Roster
 	Member block.MemberID
@@ -178,7 +180,7 @@ func checkOwnChain(options *CheckOptions, published block.ID) (ownchain.CheckRep
 	directory := filepath.Join(options.Directory, datadir.Own)
 	report, err := ownchain.Check(ownchain.Options{
 		FS: options.FS, Directory: directory, NetworkID: options.Roster.NetworkID(), Member: options.Member,
-		Published: published,
+		Published: published, CreateTemporary: options.CreateTemporary,
 	}, func(done, total int64) { options.OnProgress("own blocks", done, total) })
 	logPath := filepath.Join(options.Directory, datadir.OwnLog)
 	if _, err := options.FS.Stat(logPath); errors.Is(err, fs.ErrNotExist) {

@@ -39,6 +39,8 @@ type Options struct {
 	CheckpointBytes int64
 	// Published, unless it is zero, is a block that Check compares with the log.
 	Published block.ID
+	// CreateTemporary, unless it is nil or fails, holds the indexes that Check rebuilds. They are otherwise in memory.
+	CreateTemporary func() (vfs.File, error)
 }
 
 func (o *Options) getIdentity() raftlog.Identity {

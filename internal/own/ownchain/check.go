@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -30,6 +31,8 @@ type CheckReport struct {
 	Head block.ID `json:"-"`
 
 	omittedCount int
+	// hasTemporaryIndexes is set if the chain may flush its indexes.
+	hasTemporaryIndexes bool
 }
 
 func (r *CheckReport) addProblem(format string, values ...any) {
@@ -41,7 +44,7 @@ func (r *CheckReport) addProblem(format string, values ...any) {
 }
 
 // Check verifies every checksum and commitment of a closed chain, and changes nothing. It applies the entries after
-// the checkpoint in memory, so without intact indexes it needs about 300 bytes per block. progress, if not nil,
+// the checkpoint in memory, and without intact indexes all entries, in temporary files. progress, if not nil,
 // receives the blocks checked and their total.
 func Check(options Options, progress func(doneCount, totalCount int64)) (CheckReport, error) {
 	var report CheckReport
@@ -94,13 +97,21 @@ func (r *CheckReport) openChain(options *Options) (*Chain, error) {
 }
 
 func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, error) {
+	openIndex := slotfile.OpenOrEmpty(options.FS)
+	var createIndex slotfile.OpenFunc
+	if checkpoint.appliedIndex == 0 && options.CreateTemporary != nil {
+		if probe, err := options.CreateTemporary(); err == nil && probe.Close() == nil {
+			createIndex = func(string) (vfs.File, error) { return options.CreateTemporary() }
+			openIndex, r.hasTemporaryIndexes = createIndex, true
+		}
+	}
 	log, problems, err := raftlog.OpenReadOnly(
-		options.FS, options.Directory, options.getIdentity(), checkpoint.appliedIndex)
+		options.FS, options.Directory, options.getIdentity(), checkpoint.appliedIndex, createIndex)
 	if err != nil {
 		return nil, err
 	}
 	chain := newChain(*options, log, checkpoint)
-	err = chain.openIndexes(slotfile.OpenOrEmpty(options.FS))
+	err = chain.openIndexes(openIndex)
 	if checkpoint.appliedIndex > 0 && (err == nil || errors.Is(err, slotfile.ErrCorrupt)) {
 		for _, index := range chain.listIndexes() {
 			err = errors.Join(err, index.Verify(0, index.end))
@@ -161,6 +172,13 @@ func (r *CheckReport) checkEntries(chain *Chain) error {
 		if err := chain.Apply(entry, func(Outcome) {}); err != nil {
 			r.addProblem("%v", err)
 			break
+		}
+		if r.hasTemporaryIndexes && chain.blocks.ChangedCount() >= checkpointSlots {
+			checkpoint := chain.BeginCheckpoint()
+			if err := checkpoint.flushIndexes(); err != nil {
+				return fmt.Errorf("write the temporary indexes: %w", err)
+			}
+			checkpoint.End()
 		}
 	}
 	return nil

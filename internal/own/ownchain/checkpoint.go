@@ -208,6 +208,14 @@ func (p *Checkpoint) IsRunnable() bool {
 
 // Run writes the checkpoint once it is runnable. It runs on any goroutine.
 func (p *Checkpoint) Run() error {
+	if err := p.flushIndexes(); err != nil {
+		return err
+	}
+	options := &p.chain.options
+	return durable.ReplaceFile(options.FS, options.getPath(checkpointFileName), p.state.encode(options))
+}
+
+func (p *Checkpoint) flushIndexes() error {
 	for _, flush := range p.flushes {
 		if err := flush(); err != nil {
 			return err
@@ -217,8 +225,7 @@ func (p *Checkpoint) Run() error {
 		return err
 	}
 	p.state.keyPageCounts = p.keyFlush.census.pageCounts
-	options := &p.chain.options
-	return durable.ReplaceFile(options.FS, options.getPath(checkpointFileName), p.state.encode(options))
+	return nil
 }
 
 // End records that Run has succeeded.

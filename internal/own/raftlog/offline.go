@@ -58,9 +58,10 @@ func (l *Log) copyFrames(writer io.Writer, endOffset int64, filter FilterFunc) e
 }
 
 // OpenReadOnly is Open for a check. It changes no file, reads a missing file as an empty one, and describes what
-// Open would have discarded. The caller must not write to the Log.
+// Open would have discarded. The caller must not write to the Log. createIndex, unless it is nil, replaces the
+// index by a temporary one; checkpointIndex must then be 0.
 func OpenReadOnly(
-	fs vfs.FS, directory string, identity Identity, checkpointIndex uint64,
+	fs vfs.FS, directory string, identity Identity, checkpointIndex uint64, createIndex slotfile.OpenFunc,
 ) (_ *Log, problems []string, err error) {
 	log, open := &Log{identity: identity}, slotfile.OpenOrEmpty(fs)
 	defer func() {
@@ -72,10 +73,14 @@ func OpenReadOnly(
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := log.openAtCheckpoint(open, open, directory, checkpointIndex); err != nil {
+	openIndex, afterEntry := open, func() error { return nil }
+	if createIndex != nil {
+		openIndex, afterEntry = createIndex, func() error { return log.flushScannedLocations(0) }
+	}
+	if err := log.openAtCheckpoint(open, openIndex, directory, checkpointIndex); err != nil {
 		return nil, nil, err
 	}
-	if err := log.scanTail(func() error { return nil }); err != nil {
+	if err := log.scanTail(afterEntry); err != nil {
 		return nil, nil, err
 	}
 	// The first write to the log follows the first state, and the second state fills the other slot.

@@ -115,16 +115,19 @@ func (l *Log) scanTail(afterEntry func() error) error {
 	return scanner.err
 }
 
+// flushScannedLocations bounds the memory of scanTail.
+func (l *Log) flushScannedLocations(checkpointIndex uint64) error {
+	if l.index.ChangedCount() < maxScannedLocations {
+		return nil
+	}
+	defer l.index.EndFlush()
+	// A leader may replace the last few entries, whose slots must then have no earlier value on disk.
+	return l.index.BeginFlush(checkpointIndex, l.last.Index-maxScannedLocations/2)()
+}
+
 func (l *Log) recoverTail(checkpointIndex uint64) error {
 	rewriteOffset := max(l.endOffset, l.state.protectedOffset)
-	err := l.scanTail(func() error {
-		if l.index.ChangedCount() < maxScannedLocations {
-			return nil
-		}
-		defer l.index.EndFlush()
-		// A leader may replace the last few entries, whose slots must then have no earlier value on disk.
-		return l.index.BeginFlush(checkpointIndex, l.last.Index-maxScannedLocations/2)()
-	})
+	err := l.scanTail(func() error { return l.flushScannedLocations(checkpointIndex) })
 	if err != nil {
 		return err
 	}
