@@ -30,7 +30,18 @@ needed about ten changed lines between them.
 - The archive numbers its own branches. A node stores which local branch holds each archived head, and derives *pieces* from that: runs that
   are on one branch on both sides. They translate lookups in one direction and scans in the other. Without forks there is one per creator.
 - A view of an event loop reads only the cache. A miss returns `ErrArchiveUnavailable`, which the gate and the fork detector already
-  retried for the second directory, and queues the read for one of 32 jobs. The simulator fails a run in which a loop makes a request.
+  retried for the second directory, and queues the read for one of 48 jobs. The simulator fails a run in which a loop makes a request.
+
+**Old pointers.** Every honest chain soon depends on every other through tips, so a pointer that a node cannot check stalls all that it shows.
+
+- The gate checks one pointer at a time. Once it blocks on the archive, it keeps 16 reads open for that creator's later pointers. That is also the
+  creator's share of the 48 jobs. A pack's pointers are read 64 at a time.
+- If a read fails or takes 400 ms, the node asks a neighbor for the blocks from the target up to a head that it has pinned in `graph/heads/`, and
+  hashes them. It pins the heads of every 2^k-th segment, up to 8,192 files: every segment for 6 billion blocks, a walk of 110 KB.
+- A neighbor's catch-up below the floor has four jobs of its own. With the single job of a one-core node, a store that hangs would have stopped
+  the siblings' fetches for 13 s at a time.
+- After a timeout the store's client fails all requests for a second, and then lets one through. Without the pause each request of a
+  sequential loop became the trial, and took 5 s.
 
 **Repair.** A lost copy of metadata is written again from the other. Lost tiles go through the local log's `Repair`: the manifest has each
 branch's last hash and signature, and neighbors supply ranges with any boundaries. The result is a new upload with the same blocks, which

@@ -40,8 +40,10 @@ func (s *Setup) OpenArchive(ctx context.Context) (*archive.Archive, error) {
 		context.AfterFunc(ctx, bucket.Close)
 		store = bucket
 	}
-	directory := archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member)
-	return archive.New(ctx, objectstore.WithTimeouts(store), directory, archive.DefaultCacheBytes), nil
+	return archive.New(ctx, archive.Options{
+		Store: objectstore.WithTimeouts(store), Directory: archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member),
+		CacheBytes: archive.DefaultCacheBytes, IsConcurrent: true,
+	}), nil
 }
 
 // ProbeArchive writes, reads, lists and deletes a small object, if the node has an archive.

@@ -149,6 +149,10 @@ func TestHungStoreDelaysOneCallerAtATime(t *testing.T) {
 		if elapsed, err := timeGet(t.Context()); err == nil || elapsed != 5*time.Second {
 			t.Errorf("the first Get returns %v after %v, expected a failure after 5 s", err, elapsed)
 		}
+		if elapsed, err := timeGet(t.Context()); err == nil || elapsed != 0 {
+			t.Errorf("the next Get returns %v after %v, expected a failure at once", err, elapsed)
+		}
+		time.Sleep(time.Second)
 		go func() { _, _ = timeGet(t.Context()) }()
 		synctest.Wait()
 		if elapsed, err := timeGet(t.Context()); err == nil || elapsed != 0 {

@@ -13,8 +13,10 @@ const (
 	// An operation may take baseTimeout, plus the time of its bytes at minBytesPerSecond.
 	baseTimeout       = 5 * time.Second
 	minBytesPerSecond = 512 << 10
+	// trialPause follows a timeout, so that a caller's series of operations does not wait for each.
+	trialPause = time.Second
 	// maxOperationCount bounds the connections, and the threads that a hung mount occupies.
-	maxOperationCount = 64
+	maxOperationCount = 128
 )
 
 var errHung = errors.New("the store has stopped answering")
@@ -22,10 +24,11 @@ var errHung = errors.New("the store has stopped answering")
 // timedStore abandons late operations. After a timeout it runs one operation at a time and fails the others at once,
 // until one has ended in time, so that a hung store delays few callers.
 type timedStore struct {
-	store  Store
-	slots  chan struct{}
-	isHung atomic.Bool
-	trial  sync.Mutex
+	store Store
+	slots chan struct{}
+	// nextTrial is nil unless the store hangs.
+	nextTrial atomic.Pointer[time.Time]
+	trial     sync.Mutex
 	// putNames has the objects of running Put calls, including abandoned ones.
 	putNames sync.Map
 }
@@ -42,8 +45,8 @@ func runTimed[T any](
 	byteCount int,
 	operation func(context.Context) (T, error),
 ) (zero T, _ error) {
-	if s.isHung.Load() {
-		if !s.trial.TryLock() {
+	if next := s.nextTrial.Load(); next != nil {
+		if time.Now().Before(*next) || !s.trial.TryLock() {
 			return zero, errHung
 		}
 		defer s.trial.Unlock()
@@ -66,7 +69,7 @@ func runTimed[T any](
 	select {
 	case <-done:
 		if err == nil || timed.Err() == nil {
-			s.isHung.Store(false)
+			s.nextTrial.Store(nil)
 			return result, err
 		}
 	case <-timed.Done():
@@ -74,7 +77,7 @@ func runTimed[T any](
 	if ctx.Err() != nil {
 		return zero, ctx.Err()
 	}
-	s.isHung.Store(true)
+	s.nextTrial.Store(new(time.Now().Add(trialPause)))
 	return zero, fmt.Errorf("%w: an operation has taken over %v", errHung, timeout.Round(time.Second))
 }
 

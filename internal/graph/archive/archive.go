@@ -11,8 +11,8 @@
 //	tile        a stripe's ranges of one branch, up to maxTileBytes, which a lookup reads with one request
 //	group       causally closed ranges
 //
-// The store is not trusted: every read is checked against a hash that leads to a checkpoint. The package starts no
-// goroutine, except in Check, and reads no clock. See journal/archive.md.
+// The store is not trusted: every read is checked against a hash that leads to a checkpoint. The package reads no
+// clock, and starts goroutines only in Check and with Options.IsConcurrent. See journal/archive.md.
 package archive
 
 import (
@@ -25,6 +25,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/lru"
@@ -35,6 +37,8 @@ const (
 	formatVersion = 1
 	// DefaultCacheBytes holds about 50 manifests of 300 busy creators beside 1,000 tiles.
 	DefaultCacheBytes = 32 << 20
+	// maxConcurrentCount bounds the requests of one call.
+	maxConcurrentCount = 16
 	// maxDamageCount bounds Archive.damage. Later reads find the rest again.
 	maxDamageCount = 1024
 )
@@ -144,9 +148,10 @@ func decode(data []byte, code func(*binenc.Codec)) error {
 // Archive is an organization's part of an object store, with a cache. It is safe for concurrent use.
 type Archive struct {
 	// ctx ends the requests of a node that stops. The block store's readers have no context of their own.
-	ctx       context.Context
-	store     objectstore.Store
-	directory string
+	ctx          context.Context
+	store        objectstore.Store
+	directory    string
+	isConcurrent bool
 
 	mu sync.Mutex
 	// cache maps a hash to the decoded content.
@@ -159,12 +164,41 @@ func GetDirectory(networkID block.Hash, member block.MemberID) string {
 	return fmt.Sprintf("%x-%s", networkID[:8], member)
 }
 
+// Options configures New.
+type Options struct {
+	Store objectstore.Store
+	// Directory is a result of GetDirectory.
+	Directory  string
+	CacheBytes int
+	// IsConcurrent lets one call make several requests at once, on goroutines.
+	IsConcurrent bool
+}
+
 // New makes no request. All requests end with ctx.
-func New(ctx context.Context, store objectstore.Store, directory string, cacheBytes int) *Archive {
+func New(ctx context.Context, options Options) *Archive {
 	return &Archive{
-		ctx: ctx, store: store, directory: directory,
-		cache: lru.New[block.Hash, any](cacheBytes, nil), damage: map[uint32]struct{}{},
+		ctx: ctx, store: options.Store, directory: options.Directory, isConcurrent: options.IsConcurrent,
+		cache: lru.New[block.Hash, any](options.CacheBytes, nil), damage: map[uint32]struct{}{},
 	}
+}
+
+// runEach calls work for each index below count, until one call fails.
+func (a *Archive) runEach(count int, work func(index int) error) (err error) {
+	if !a.isConcurrent {
+		for index := 0; index < count && err == nil; index++ {
+			err = work(index)
+		}
+		return err
+	}
+	jobs, ctx := errgroup.WithContext(a.ctx)
+	jobs.SetLimit(maxConcurrentCount)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		jobs.Go(func() error { return work(index) })
+	}
+	if err = jobs.Wait(); err == nil && a.ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, a.ctx.Err())
+	}
+	return err
 }
 
 // getName keeps the objects of 1,000 segments in a directory.
@@ -219,13 +253,11 @@ func (a *Archive) readMetadata(part Reference) (data []byte, err error) {
 }
 
 // checkCopies reads every copy of parts.
-func (a *Archive) checkCopies(parts ...Reference) (err error) {
-	for _, part := range parts {
-		for copyIndex := 0; copyIndex < copyCount && err == nil; copyIndex++ {
-			_, err = a.readCopy(part, copyIndex)
-		}
-	}
-	return err
+func (a *Archive) checkCopies(parts ...Reference) error {
+	return a.runEach(len(parts)*copyCount, func(index int) error {
+		_, err := a.readCopy(parts[index/copyCount], index%copyCount)
+		return err
+	})
 }
 
 func (a *Archive) write(upload Upload, suffix string, data []byte) error {

@@ -325,13 +325,13 @@ func (b *Builder) compareState(r Reader) error {
 
 // Store writes the objects. It may be repeated.
 func (s *Segment) Store() error {
-	err := s.archive.write(s.Checkpoint.GetUpload(), tilesSuffix, s.tiles)
-	for i, part := range s.parts {
-		for copyIndex := 0; copyIndex < copyCount && err == nil; copyIndex++ {
-			err = s.archive.write(part.Upload, part.getSuffix(copyIndex), s.encodings[i])
+	return s.archive.runEach(1+len(s.parts)*copyCount, func(index int) error {
+		if index == 0 {
+			return s.archive.write(s.Checkpoint.GetUpload(), tilesSuffix, s.tiles)
 		}
-	}
-	return err
+		part := s.parts[(index-1)/copyCount]
+		return s.archive.write(part.Upload, part.getSuffix(index%copyCount), s.encodings[part.index])
+	})
 }
 
 // Release frees the content. Only Delete may follow.

@@ -219,45 +219,6 @@ func (r Reader) ReadHash(chain *Chain, branch uint32, sequence uint64) (hash blo
 	return hash, err
 }
 
-// Prefetch caches the tiles of main-branch blocks with one request per stripe. The heads of an old frontier are
-// in few stripes. It ignores the hashes of ids.
-func (r Reader) Prefetch(ids []block.ID) error {
-	type batch struct {
-		manifest    *Manifest
-		stripeIndex int
-		tiles       []*Tile
-	}
-	var batches []batch
-	for _, id := range ids {
-		serial, err := r.FindMainSerial(id.Creator, id.Sequence)
-		if err != nil {
-			return err
-		}
-		manifest, err := r.LoadManifest(serial)
-		if err != nil {
-			return err
-		}
-		tile, stripeIndex := manifest.findTile(BranchKey{id.Creator, MainBranch}, id.Sequence)
-		if tile == nil || r.archive.findCached(getCacheKey(manifest, tile)) != nil {
-			continue
-		}
-		index := slices.IndexFunc(batches, func(b batch) bool {
-			return b.manifest.Serial == serial && b.stripeIndex == stripeIndex
-		})
-		if index < 0 {
-			index, batches = len(batches), append(batches, batch{manifest: manifest, stripeIndex: stripeIndex})
-		}
-		batches[index].tiles = append(batches[index].tiles, tile)
-	}
-	for _, next := range batches {
-		slices.SortFunc(next.tiles, func(a, b *Tile) int { return a.offset - b.offset })
-		if _, err := r.cacheTiles(next.manifest, next.tiles...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // forkBlocks maps the hashes of fork blocks to their branches.
 type forkBlocks map[block.Hash]uint32
 

@@ -108,9 +108,12 @@ func (s *Store) findSpanEnd(segment uint32, creator block.MemberID, sequence uin
 	return block.ID{}, err
 }
 
-// FindHashGap returns the blocks whose hashes lead from a local manifest, or from a block that an earlier gap has
+// FindHashGap returns the blocks whose hashes lead from a local manifest or pinned head, or from a block that an earlier gap has
 // proven, back to a main-branch block of a sealed segment. It reads no record.
 func (s *Store) FindHashGap(creator block.MemberID, sequence uint64) (Gap, error) {
+	if f := s.files.floor.Load(); sequence > 0 && sequence <= f.getLastSequence(branchKey{creator, mainBranch}) {
+		return s.findHashGapBelowFloor(f, block.ID{Creator: creator, Sequence: sequence})
+	}
 	found, err := s.Committed().locateMain(creator, sequence)
 	if found.segment == archivedSegment {
 		return Gap{}, cmp.Or(err, ErrNotFound)

@@ -45,7 +45,8 @@ func (s *Store) isOutsideWindow(first uint32, windowBytes int64) bool {
 	if first >= firstRecent {
 		return false
 	}
-	for windowBytes -= 2 * s.segmentBytes; number >= first && windowBytes >= 0; number-- {
+	// The pinned heads take up to a 64th.
+	for windowBytes -= 2*s.segmentBytes + windowBytes/64; number >= first && windowBytes >= 0; number-- {
 		for _, kind := range []fileKind{logFile, packFile, indexFile, manifestFile} {
 			if info, err := s.files.fs.Stat(s.files.getPath(fileID{number, kind})); err == nil {
 				windowBytes -= info.Size()

@@ -13,23 +13,41 @@ import (
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
-// OnArchiveMiss sets the handler of the reads below the floor that a view of an event loop has refused with
-// ErrArchiveUnavailable. It runs on the reader's goroutine, and must run load on another. The same read then succeeds.
-// target may lack its hash. Without a handler, every view waits.
-func (s *Store) OnArchiveMiss(handle func(target block.ID, load func() error)) {
-	s.onArchiveMiss.Store(&handle)
+// ArchiveMiss is a read below the floor that a view of an event loop has refused with ErrArchiveUnavailable.
+type ArchiveMiss struct {
+	// Target may lack its hash.
+	Target block.ID
+	// Load waits for the object store. The same read then succeeds.
+	Load func() error
+	// Hedge asks the neighbors too, if they may answer the read. It does not block.
+	Hedge func()
 }
 
-// readBelowFloor calls read with a reader that waits for the store only if v may.
-func readBelowFloor[T any](v View, f *floor, target block.ID, read func(archive.Reader) (T, error)) (T, error) {
+// OnArchiveMiss sets the handler of such reads, which runs on the reader's goroutine. Without one, every view waits.
+func (s *Store) OnArchiveMiss(handle func(ArchiveMiss)) { s.onArchiveMiss.Store(&handle) }
+
+// readBelowFloor calls read with a reader that waits for the store only if v may. Unless it is nil, hedge runs
+// if the store fails or is late.
+func readBelowFloor[T any](
+	v View,
+	f *floor,
+	target block.ID,
+	hedge func(),
+	read func(archive.Reader) (T, error),
+) (T, error) {
 	reader, handle := f.reader, v.store.onArchiveMiss.Load()
 	reader.IsCacheOnly = v.isOnLoop && handle != nil
+	if hedge == nil {
+		hedge = func() {}
+	}
 	result, err := read(reader)
 	if errors.Is(err, archive.ErrNotCached) {
-		(*handle)(target, func() error {
+		(*handle)(ArchiveMiss{Target: target, Hedge: hedge, Load: func() error {
 			_, err := read(f.reader)
 			return err
-		})
+		}})
+	} else if err != nil {
+		hedge()
 	}
 	if errors.Is(err, archive.ErrInvalid) {
 		err = fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
@@ -62,7 +80,7 @@ func (f *floor) convertEntry(entry *archive.Entry) record {
 // locateBelowFloor reads the range of a block below the floor.
 func (v View) locateBelowFloor(f *floor, key branchKey, sequence uint64) (location, error) {
 	chain, number := f.findArchivedBranch(key, sequence)
-	entry, err := readBelowFloor(v, f, block.ID{Creator: key.creator, Sequence: sequence},
+	entry, err := readBelowFloor(v, f, block.ID{Creator: key.creator, Sequence: sequence}, nil,
 		func(reader archive.Reader) (archive.Entry, error) { return reader.ReadEntry(chain, number, sequence) })
 	if err != nil {
 		return location{}, err
@@ -77,6 +95,7 @@ func (v View) locateBelowFloor(f *floor, key branchKey, sequence uint64) (locati
 func (v View) readHashBelowFloor(f *floor, creator block.MemberID, sequence uint64) (block.Hash, error) {
 	chain, number := f.findArchivedBranch(branchKey{creator, mainBranch}, sequence)
 	return readBelowFloor(v, f, block.ID{Creator: creator, Sequence: sequence},
+		func() { v.reportMissingHash(creator, sequence) },
 		func(reader archive.Reader) (block.Hash, error) {
 			hash, err := reader.ReadHash(chain, number, sequence)
 			if err == nil && (v.level == committedLevel || v.keepsArchivedHashes) {
@@ -100,7 +119,7 @@ func (v View) findForkBranchBelowFloor(f *floor, id block.ID) (uint32, error) {
 		return mainBranch, nil
 	}
 	chain := f.state.FindChain(id.Creator)
-	return readBelowFloor(v, f, id, func(reader archive.Reader) (uint32, error) {
+	return readBelowFloor(v, f, id, nil, func(reader archive.Reader) (uint32, error) {
 		archived, err := reader.FindForkBranch(chain, id)
 		if err != nil {
 			return mainBranch, err
@@ -144,13 +163,29 @@ func (v View) PrefetchHashes(ids []block.ID) error {
 			return true
 		}
 		_, number := f.findArchivedBranch(key, id.Sequence)
-		return number != archive.MainBranch
+		_, isFetched := v.store.fetched.find(id.Creator, id.Sequence)
+		return number != archive.MainBranch || isFetched || v.IsRecentMainBlock(id)
 	}))
 }
 
 // IsBelowFloor reports whether a creator's main-branch block at sequence is read from the archive.
 func (v View) IsBelowFloor(creator block.MemberID, sequence uint64) bool {
 	return sequence > 0 && sequence <= v.store.files.floor.Load().getLastSequence(branchKey{creator, mainBranch})
+}
+
+// LacksArchivedBlocks reports whether a scan from held may have to read the archive. It ignores the hashes of held.
+func (v View) LacksArchivedBlocks(held []block.ID) bool {
+	f := v.store.files.floor.Load()
+	if f == nil {
+		return false
+	}
+	sequences := map[block.MemberID]uint64{}
+	for _, id := range held {
+		sequences[id.Creator] = max(sequences[id.Creator], id.Sequence)
+	}
+	return slices.ContainsFunc(f.state.Chains, func(chain *archive.Chain) bool {
+		return sequences[chain.Creator] < f.getLastSequence(branchKey{chain.Creator, mainBranch})
+	})
 }
 
 // IsStoredBefore reports whether the group of a held block precedes a position, or returns ErrNotFound. Unlike
@@ -186,7 +221,7 @@ func (v View) getArchivedAnchor(f *floor, at position) (uint32, error) {
 	if f == nil || serial == 0 || serial > f.state.Serial {
 		return 0, ErrNotFound
 	}
-	return readBelowFloor(v, f, block.ID{Sequence: uint64(serial)}, func(reader archive.Reader) (uint32, error) {
+	return readBelowFloor(v, f, block.ID{Sequence: uint64(serial)}, nil, func(reader archive.Reader) (uint32, error) {
 		manifest, _, err := reader.LocateManifest(serial)
 		return getManifestAnchor(manifest), err
 	})

@@ -273,7 +273,7 @@ func TestViewOfAnEventLoopNeverWaitsForTheArchive(t *testing.T) {
 	for _, header := range f.graph.Headers[:100] {
 		f.reopen()
 		var loads []func() error
-		f.store.OnArchiveMiss(func(_ block.ID, load func() error) { loads = append(loads, load) })
+		f.store.OnArchiveMiss(func(miss blockstore.ArchiveMiss) { loads = append(loads, miss.Load) })
 		for attemptCount := 1; ; attemptCount++ {
 			getCount := f.archive.Objects.CountGets()
 			_, err := f.store.Committed().WithArchiveBudget().ReadRange(header.ID())
@@ -486,7 +486,9 @@ func TestSecondDirectoryDrainsIntoTheArchive(t *testing.T) {
 	f.options.ArchiveDirectory, f.options.LocalBytes = "second", 12*testgraph.ArchiveSegmentBytes
 	f.reopen()
 	countMovedFiles := func() int {
-		return len(slices.DeleteFunc(f.disk.ListFiles(), func(path string) bool { return !strings.Contains(path, "second/") }))
+		return len(
+			slices.DeleteFunc(f.disk.ListFiles(), func(path string) bool { return !strings.Contains(path, "second/") }),
+		)
 	}
 	for must(f.store.Archive()) {
 		continue
@@ -506,4 +508,42 @@ func TestSecondDirectoryDrainsIntoTheArchive(t *testing.T) {
 	f.reopen()
 	f.checkReads()
 	f.checkFiles()
+}
+
+func TestPinnedHeadsThinOutAndProveOldHashesWithoutTheArchive(t *testing.T) {
+	t.Parallel()
+	f := newFloorFixture(t, 7, 0)
+	f.graph = testgraph.Generate(f.random, 5, 0, 900)
+	f.archive = f.graph.NewArchive(f.random)
+	f.disk.Wipe()
+	f.reopen()
+	log := f.graph.DrawLog(f.random, 3)
+	neighbor := must(blockstore.Open(f.archive.NewStoreOptions(0)))
+	must(0, errors.Join(testgraph.Store(f.store, log, time.Unix(1, 0)), testgraph.Store(neighbor, log, time.Unix(1, 0))))
+	for f.archive.RaiseFloor(f.store, 1) > 0 {
+		for must(f.store.PinHeads(0)) {
+			continue
+		}
+	}
+	pinned := slices.DeleteFunc(f.disk.ListFiles(), func(path string) bool { return !strings.Contains(path, "heads/") })
+	if _, count := f.store.GetFloor(); count <= 32 || len(pinned) > 16 || len(pinned) < 8 {
+		t.Fatalf("%d segments have %d pinned heads, expected over 32 and 8 to 16", count, len(pinned))
+	}
+	f.disk.ZeroRange(pinned[0], 5, 5)
+	f.archive.Objects.SetHook(func(faultystore.Operation, string) error { return io.ErrClosedPipe })
+	f.reopen()
+	for _, header := range f.graph.Headers[:500] {
+		gap := must(f.store.FindHashGap(header.Creator, header.Sequence))
+		if gap.Last.Sequence > header.Sequence+80 {
+			t.Fatalf("the walk to block %d starts at %d", header.Sequence, gap.Last.Sequence)
+		}
+		for isFilled := false; !isFilled; {
+			var err error
+			gap, isFilled, err = f.store.FillHashGap(gap, must(neighbor.Durable().ReadChain(gap, 4, 1<<20)))
+			must(0, err)
+		}
+		if !must(f.store.Committed().Contains(header.ID())) {
+			t.Fatalf("block %s is not held", header.ID())
+		}
+	}
 }

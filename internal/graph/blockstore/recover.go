@@ -78,8 +78,11 @@ func (r *recovery) loadFloor(existing []fileID) ([]fileID, error) {
 	if isDamaged {
 		s.reportProblem(slog.LevelError, floorName+" is corrupt")
 	}
-	if loaded == nil || err != nil {
-		return existing, err
+	if err != nil {
+		return nil, err
+	}
+	if loaded == nil {
+		return existing, s.pinned.removeAll()
 	}
 	if isDamaged {
 		_ = s.files.writeFloor(loaded) // The intact half serves meanwhile.

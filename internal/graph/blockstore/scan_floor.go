@@ -209,3 +209,6 @@ func (s *Scanner) readWholeArchivedGroup(at archive.Position) (group Group, _ er
 	}
 	return group, nil
 }
+
+// IsBelowFloor reports whether the scan's next selection may read the archive.
+func (s *Scanner) IsBelowFloor() bool { return s.floor != nil && s.cursor.segment == archivedSegment }

@@ -19,6 +19,10 @@ func (s *Store) Scrub(maxBytes int64) error {
 	if s.scrubber.at == (position{}) {
 		s.scrubber.readsDevice = s.isDeviceScrubRequested.Swap(false)
 	}
+	if !s.isScrubResumed {
+		s.isScrubResumed = true
+		s.resumeScrub()
+	}
 	isFinished, err := s.scrubber.advance(maxBytes)
 	if isFinished {
 		s.scrubber.at = position{}

@@ -30,3 +30,22 @@ func TestScrubPassesASegmentThatFailsEveryRead(t *testing.T) {
 		t.Fatalf("the next Scrub gives %v and the damage %v, expected segment 2", err, store.Damage())
 	}
 }
+
+func TestScrubContinuesAtItsSavedSegmentAfterARestart(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	m.writeStore(t, fileSystem, corruptionSegmentBytes)
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	for store.scrubber.at.segment < 4 {
+		requireNoError(t, store.Scrub(100))
+	}
+	requireNoError(t, errors.Join(store.SaveScrubPosition(), store.Close()))
+	store = openStore(t, fileSystem, corruptionSegmentBytes)
+	for _, name := range []string{"00000002.log", "00000004.log"} {
+		flipBit(t, fileSystem, name, 8*(fileHeaderBytes+100))
+	}
+	for _, expected := range [][]uint32{{4}, {2, 4}} {
+		if err := store.Scrub(math.MaxInt64); err != nil || !slices.Equal(store.Damage(), expected) {
+			t.Fatalf("a pass gives %v and the damage %v, expected %v", err, store.Damage(), expected)
+		}
+	}
+}

@@ -85,10 +85,11 @@ type Options struct {
 type Store struct {
 	files               *fileSet
 	archive             *archive.Archive
-	onArchiveMiss       atomic.Pointer[func(block.ID, func() error)]
+	onArchiveMiss       atomic.Pointer[func(ArchiveMiss)]
 	directories         *directoryCache
 	derivedHeads        *directoryCache // see loadHeads
 	samples             sampleCache
+	pinned              pinnedHeads
 	fetched             fetchedHashes
 	archivedRecords     archivedRecords
 	evictions           evictionQueue
@@ -156,6 +157,9 @@ type Store struct {
 
 	scrubMu  sync.Mutex
 	scrubber scrubber
+	// savedScrubSegment is the content of the file scrubPositionName, once isScrubResumed is set.
+	savedScrubSegment uint32
+	isScrubResumed    bool
 	// isDeviceScrubRequested is set by RequestDeviceScrub until the next pass starts.
 	isDeviceScrubRequested atomic.Bool
 }
@@ -179,7 +183,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Archive == nil {
-		options.Archive = archive.New(context.Background(), missingStore{}, "", 0)
+		options.Archive = archive.New(context.Background(), archive.Options{Store: missingStore{}})
 	}
 	s := &Store{
 		archive:          options.Archive,
@@ -195,7 +199,7 @@ func Open(options Options) (*Store, error) {
 		changed:          make(chan struct{}),
 	}
 	s.archivedRecords.cache = lru.New[position, archivedRecord](maxArchivedRecordBytes, nil)
-	s.compactor.store, s.scrubber.store = s, s
+	s.compactor.store, s.scrubber.store, s.pinned.files = s, s, s.files
 	err := (&recovery{store: s}).recoverLog()
 	if errors.Is(err, errFloorNotHeld) {
 		s.reportProblem(slog.LevelError, err.Error()+"; it is fetched again from there")

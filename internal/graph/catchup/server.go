@@ -29,6 +29,9 @@ const (
 	maxQueuedPackBytes = 8 << 20
 	// maxPartCount bounds the parts that one fetch holds in memory.
 	maxPartCount = 4
+	// maxArchiveJobCount selections wait for the archive at once, each with a stripe in memory. They do not count toward
+	// the job limit, so that a store that is slow or away delays no other fetch.
+	maxArchiveJobCount = 4
 	// followPeriod is how long after this node's last pack of a backlog a response to a sibling
 	// at the end of the log waits for the next, so that the requester keeps its window.
 	followPeriod = 600 * time.Millisecond
@@ -47,6 +50,7 @@ type Server struct {
 	settings           roster.Settings
 	logger             *slog.Logger
 	jobCount, jobLimit int
+	archiveJobCount    int
 	responses          []*response // the next to be served first
 	// isSelecting has the links with a selection job, which outlasts a request that is replaced.
 	isSelecting        map[network.Link]bool
@@ -196,10 +200,23 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 	// Parts are built ahead only as far as the credit would cover them.
 	coveredCount := int((current.credit + int64(current.targetBytes) - 1) / int64(current.targetBytes))
 	count := min(coveredCount, s.jobLimit+1, maxPartCount) - len(current.parts)
-	if count > 0 && s.jobCount < s.jobLimit {
-		s.startSelection(current, count)
+	switch {
+	case count <= 0:
+	case !s.readsArchive(current):
+		if s.jobCount < s.jobLimit {
+			s.startSelection(current, count, &s.jobCount)
+		}
+	case s.archiveJobCount < maxArchiveJobCount:
+		s.startSelection(current, count, &s.archiveJobCount)
 	}
 	return false
+}
+
+func (s *Server) readsArchive(current *response) bool {
+	if current.scanner == nil {
+		return s.view.LacksArchivedBlocks(current.request.Held)
+	}
+	return current.scanner.IsBelowFloor()
 }
 
 // sendFrames sends the built packs in order while credit remains. It returns a
@@ -235,12 +252,12 @@ func (s *Server) endResponse(current *response, cause error) {
 	wire.SendBulk(current.link, end)
 }
 
-func (s *Server) startSelection(current *response, count int) {
+func (s *Server) startSelection(current *response, count int, jobCount *int) {
 	s.isSelecting[current.link], current.selectedAt = true, s.loop.Now()
 	targetBytes, endPosition, heldSequences := current.targetBytes, current.endPosition, current.listHeldSequences()
 	var parts []*part
 	var err error
-	s.startJob(current, func() {
+	s.startJob(current, jobCount, func() {
 		parts, err = s.selectParts(current, heldSequences, endPosition, count, targetBytes)
 	}, func() {
 		delete(s.isSelecting, current.link)
@@ -252,7 +269,7 @@ func (s *Server) startBuild(current *response, built *part) {
 	scanner := built.scanner
 	built.scanner = nil
 	s.startJob(
-		current,
+		current, &s.jobCount,
 		func() {
 			built.frames, built.err = s.buildFrames(scanner, current.link.Version(), current.request.FetchID)
 		},
@@ -260,11 +277,11 @@ func (s *Server) startBuild(current *response, built *part) {
 	)
 }
 
-// startJob offloads a job. When it ends, its response moves behind the others.
-func (s *Server) startJob(current *response, job, done func()) {
-	s.jobCount++
+// startJob offloads a job, which jobCount counts meanwhile. When it ends, its response moves behind the others.
+func (s *Server) startJob(current *response, jobCount *int, job, done func()) {
+	*jobCount++
 	s.loop.Offload(job, func() {
-		s.jobCount--
+		*jobCount--
 		done()
 		if index := slices.Index(s.responses, current); index >= 0 {
 			s.responses = append(slices.Delete(s.responses, index, index+1), current)

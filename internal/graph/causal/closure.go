@@ -110,7 +110,7 @@ func (g *Gate) findDependency(current *group) (dependency *group, isBlocked bool
 		g.checkCount++
 		entry, index := g.findPending(target.Creator, target.Sequence)
 		if entry == nil || !entry.containsBlock(target) {
-			if !g.isStored(target, current.missing) {
+			if !g.isStored(dependent, target, current.missing) {
 				current.missing = target
 				return nil, true
 			}
@@ -130,11 +130,14 @@ func (g *Gate) findDependency(current *group) (dependency *group, isBlocked bool
 
 // isStored reports whether the store holds target. It does not look up lastMissing again until its chain reaches it.
 // A block that cannot be read is as good as missing until it is restored.
-func (g *Gate) isStored(target, lastMissing block.ID) bool {
+func (g *Gate) isStored(dependent *Entry, target, lastMissing block.ID) bool {
 	if target == lastMissing && g.Tail(target.Creator).Sequence < target.Sequence {
 		return false
 	}
 	isHeld, err := g.view.WithArchiveBudget().Contains(target)
+	if err != nil && g.view.IsBelowFloor(target.Creator, target.Sequence) {
+		g.prefetchTargets(dependent)
+	}
 	return isHeld && err == nil
 }
 

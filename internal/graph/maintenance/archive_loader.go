@@ -4,13 +4,16 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 const (
 	// maxLoadCount loads run at once, each of which mostly waits for the store.
-	maxLoadCount = 32
+	maxLoadCount = 48
 	// maxPendingLoadCount bounds the queue. The reader of a dropped target repeats it.
 	maxPendingLoadCount = 4096
+	// hedgeDelay exceeds the three requests of a load from a healthy store.
+	hedgeDelay = 400 * time.Millisecond
 	// loadRetryDelay keeps a gate that repeats its lookups at each tick from flooding a store that fails.
 	loadRetryDelay = 500 * time.Millisecond
 )
@@ -20,20 +23,15 @@ type archiveLoader struct {
 	*Options
 	// isPending has the targets that are queued, are being loaded or have just failed.
 	isPending    map[block.ID]bool
-	queue        []pendingLoad
+	queue        []blockstore.ArchiveMiss
 	runningCount int
 }
 
-type pendingLoad struct {
-	target block.ID
-	load   func() error
-}
-
 // postLoad is safe to call off the loop.
-func (l *archiveLoader) postLoad(target block.ID, load func() error) {
+func (l *archiveLoader) postLoad(miss blockstore.ArchiveMiss) {
 	l.Loop.Post(func() {
-		if !l.isPending[target] && len(l.isPending) < maxPendingLoadCount {
-			l.isPending[target], l.queue = true, append(l.queue, pendingLoad{target, load})
+		if !l.isPending[miss.Target] && len(l.isPending) < maxPendingLoadCount {
+			l.isPending[miss.Target], l.queue = true, append(l.queue, miss)
 			l.startLoads()
 		}
 	})
@@ -42,19 +40,27 @@ func (l *archiveLoader) postLoad(target block.ID, load func() error) {
 func (l *archiveLoader) startLoads() {
 	for ; len(l.queue) > 0 && l.runningCount < maxLoadCount; l.queue = l.queue[1:] {
 		next := l.queue[0]
-		l.queue[0] = pendingLoad{}
+		l.queue[0] = blockstore.ArchiveMiss{}
 		l.runningCount++
 		var err error
-		l.Loop.Offload(func() { err = next.load() }, func() {
+		isRunning := true
+		l.Loop.PostAfter(hedgeDelay, func() {
+			if isRunning {
+				next.Hedge()
+			}
+		})
+		l.Loop.Offload(func() { err = next.Load() }, func() {
 			l.runningCount--
+			isRunning = false
 			l.startLoads()
 			if err == nil {
-				delete(l.isPending, next.target)
+				delete(l.isPending, next.Target)
 				l.OnRestored()
 				return
 			}
+			next.Hedge()
 			l.Loop.PostAfter(loadRetryDelay, func() {
-				delete(l.isPending, next.target)
+				delete(l.isPending, next.Target)
 				l.OnRestored()
 			})
 		})

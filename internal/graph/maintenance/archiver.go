@@ -123,6 +123,7 @@ func (a *archiver) raiseFloor() {
 		return
 	}
 	committed, windowBytes := a.committed, a.WindowBytes
+	mayPin := !a.IsLowOnSpace()
 	if a.mustFreeSpace() {
 		windowBytes = min(windowBytes, minWindowBytes)
 	}
@@ -130,6 +131,9 @@ func (a *archiver) raiseFloor() {
 	a.runJob(&a.raising, func() (err error) {
 		if hasChanged, err = a.Store.RaiseFloor(committed, windowBytes); errors.Is(err, blockstore.ErrCorrupt) {
 			return nil // The store has reported it, and the repair comes first.
+		}
+		if err == nil && !hasChanged && mayPin {
+			hasChanged, err = a.Store.PinHeads(a.WindowBytes)
 		}
 		return err
 	}, func() {

@@ -7,12 +7,19 @@ import (
 )
 
 const (
-	// ScrubInterval starts a round. The scrub reads 70 GB, two billion blocks, in about two days. It pauses between
-	// the jobs of a round, because on one core live ranges wait for a job.
+	// ScrubInterval starts a round of scrubJobCount jobs, and of as many more as read twice the log's growth since the
+	// last, so that each pass ends. The scrub thus reads 70 GB, two billion blocks, in two days, or at the peak in seven
+	// hours. It pauses between the jobs, because on one core live ranges wait for a job.
 	ScrubInterval = 10 * time.Second
 	scrubJobCount = 16
-	scrubJobBytes = 256 << 10
-	scrubJobPause = 40 * time.Millisecond
+	// maxScrubJobCount limits the round after a catch-up.
+	maxScrubJobCount = 256
+	// scrubSaveInterval bounds what a restart scrubs again.
+	scrubSaveInterval = time.Minute
+	scrubJobBytes     = 256 << 10
+	scrubJobPause     = 40 * time.Millisecond
+	// growthScrubJobPause applies to the further jobs.
+	growthScrubJobPause = 20 * time.Millisecond
 	// deviceScrubInterval spares the disk of a small graph, whose passes follow each other closely.
 	deviceScrubInterval = 10 * time.Minute
 	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, up to blockstore.MaxMergeDelay. At
@@ -26,6 +33,9 @@ type scheduler struct {
 	skipsMerges                          bool
 	isCompacting, isScrubbing, isMoving  bool
 	nextScrub, nextDeviceScrub, nextMove time.Time
+	nextScrubSave                        time.Time
+	// scrubbedGrowth is Store.CountAppendedBytes at the last round.
+	scrubbedGrowth int64
 }
 
 // compact runs the store's compaction steps, with a pause after each, until none is left. An overloaded node runs
@@ -66,7 +76,9 @@ func (s *scheduler) startDueJobs() {
 		s.Store.RequestDeviceScrub()
 	}
 	s.isScrubbing, s.nextScrub = true, now.Add(ScrubInterval)
-	s.runScrubJobs(scrubJobCount)
+	growth := s.Store.CountAppendedBytes() - s.scrubbedGrowth
+	s.scrubbedGrowth += growth
+	s.runScrubJobs(int(min(scrubJobCount+2*growth/scrubJobBytes, maxScrubJobCount)))
 }
 
 // moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
@@ -107,13 +119,25 @@ func (s *scheduler) moveSegments() {
 
 func (s *scheduler) runScrubJobs(count int) {
 	var err error
-	s.Loop.Offload(func() { err = s.Store.Scrub(scrubJobBytes) }, func() {
+	now, pause := s.Loop.Now(), scrubJobPause
+	if count > scrubJobCount {
+		pause = growthScrubJobPause
+	}
+	savesPosition := !s.nextScrubSave.IsZero() && now.After(s.nextScrubSave) && !s.IsLowOnSpace()
+	if savesPosition || s.nextScrubSave.IsZero() {
+		s.nextScrubSave = now.Add(scrubSaveInterval)
+	}
+	s.Loop.Offload(func() {
+		if err = s.Store.Scrub(scrubJobBytes); err == nil && savesPosition {
+			err = s.Store.SaveScrubPosition()
+		}
+	}, func() {
 		if err != nil {
 			s.Logger.Error("scrubbing the block store failed", "error", err)
 		}
 		s.isScrubbing = err == nil && count > 1 && !s.IsOverloaded()
 		if s.isScrubbing {
-			s.Loop.PostAfter(scrubJobPause, func() { s.runScrubJobs(count - 1) })
+			s.Loop.PostAfter(pause, func() { s.runScrubJobs(count - 1) })
 		}
 	})
 }

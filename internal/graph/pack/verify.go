@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/roster"
 )
@@ -102,14 +103,21 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	// Each target is looked up once: a silent creator's last block is the target
 	// of many pointers, and finding an old block reads and hashes its range.
 	isSeen := map[block.ID]bool{}
-	p.unresolved = slices.Clone(slices.DeleteFunc(view.RemoveRecentBlocks(d.targets), func(id block.ID) bool {
-		if index.find(&id) != noRange || isSeen[id] {
-			return true
+	targets := slices.DeleteFunc(view.RemoveRecentBlocks(d.targets), func(id block.ID) bool {
+		isResolved := index.find(&id) != noRange || isSeen[id]
+		if !isResolved {
+			isSeen[id] = true
 		}
-		isSeen[id] = true
-		isHeld, _ := view.Contains(id)
-		return isHeld
-	}))
+		return isResolved
+	})
+	for batch := range slices.Chunk(targets, archive.MaxPrefetchCount) {
+		_ = view.PrefetchHashes(batch)
+		for _, id := range batch {
+			if isHeld, _ := view.Contains(id); !isHeld {
+				p.unresolved = append(p.unresolved, id)
+			}
+		}
+	}
 	return p, nil
 }
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func TestScrubEvictsTheGraphAtTheStartAndThenEveryTenMinutes(t *testing.T) {
@@ -26,4 +28,21 @@ func TestScrubEvictsTheGraphAtTheStartAndThenEveryTenMinutes(t *testing.T) {
 	expectEviction("at the start", 30*time.Second, true)
 	expectEviction("in the following passes", 9*time.Minute, false)
 	expectEviction("after 10 minutes", time.Minute, true)
+}
+
+func TestScrubReadsFasterThanTheLogGrows(t *testing.T) {
+	testtool.SkipIfShort(t)
+	m := newMesh(t, 2, 1)
+	n := m.getNode(0, 0)
+	startBytes := n.disk.GetReadBytes()
+	// 0.66 MB/s, of which the fixed part of the scrub reads 0.42.
+	for range 5 * scrubInterval / (100 * time.Millisecond) {
+		for range 8 {
+			m.publish(1, 250)
+		}
+		m.RunFor(100 * time.Millisecond)
+	}
+	if readBytes, grownBytes := n.disk.GetReadBytes()-startBytes, n.store.CountAppendedBytes(); readBytes < 3*grownBytes/2 {
+		t.Errorf("the node has read %d bytes while its log has grown by %d", readBytes, grownBytes)
+	}
 }

@@ -27,7 +27,7 @@ import (
 // maxLogLag is how long a node may have stored own blocks whose entries its log lacks.
 const maxLogLag = 5 * time.Second
 
-// maxArchiveJobCount keeps to the requests that objectstore.WithTimeouts runs at once.
+// maxArchiveJobCount bounds the memory and the requests of a check.
 const maxArchiveJobCount = 48
 
 // CheckOptions describes the data directory of a stopped node.

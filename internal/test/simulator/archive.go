@@ -51,7 +51,10 @@ func (o *Organization) openArchive() *archive.Archive {
 	if o.objects == nil {
 		return nil
 	}
-	return archive.New(context.Background(), o.objects, "archive", archiveCacheBytes)
+	return archive.New(
+		context.Background(),
+		archive.Options{Store: o.objects, Directory: "archive", CacheBytes: archiveCacheBytes},
+	)
 }
 
 // SetStoreDown makes every request to the organization's object store fail, or ends its faults.

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/archive"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -169,4 +171,81 @@ func TestNothingIsArchivedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	}
 	stopLoad()
 	s.CheckFinalState()
+}
+
+// listOldBlocks returns blocks of o that reader has only in its archive, spread over its segments.
+func (o *Organization) listOldBlocks(reader *Node) (ids []block.ID) {
+	for _, record := range o.records {
+		if reader.Core().Store.Durable().IsBelowFloor(o.ID, record.ID.Sequence) {
+			ids = append(ids, record.ID)
+		}
+	}
+	return ids
+}
+
+// restartWithoutCaches drops the hashes that the organization's nodes have in memory.
+func (o *Organization) restartWithoutCaches() {
+	o.PowerOff()
+	o.Start()
+	o.simulation.WaitUntilReady()
+}
+
+func TestReferencesToOldBlocksPassWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	s, stopLoad := startArchives(t)
+	stopLoad()
+	o, referrer := s.Organizations[0], s.Organizations[1]
+	s.Clock.RunFor(5 * time.Second)
+	targets := s.Organizations[2].listOldBlocks(o.Nodes[0])
+	o.SetStoreDown(true)
+	o.restartWithoutCaches()
+	repliedRangeCount := 0
+	s.observeMessages(func(_, to *Node, message wire.Message) {
+		if reply, isReply := message.(*wire.RestoreReply); isReply && to == o.Nodes[0] {
+			repliedRangeCount += len(reply.Ranges)
+		}
+	})
+	record := referrer.NewRecord(10, targets[0], targets[len(targets)/2])
+	referrer.Append(record)
+	s.Clock.RunFor(2 * time.Second)
+	for _, node := range o.Nodes {
+		if !node.IsExposing(record.ID) || record.ID.Sequence == 0 {
+			t.Errorf("%v does not expose the referring block %v", node, record.ID)
+		}
+	}
+	// Each walk starts at the next pinned heads, and not at the floor.
+	if repliedRangeCount == 0 || repliedRangeCount > len(targets)/2 {
+		t.Errorf("the neighbors have sent %d ranges for 2 of %d old blocks", repliedRangeCount, len(targets))
+	}
+	o.SetStoreDown(false)
+	s.CheckFinalState()
+}
+
+func TestOldPointersOfOneRangeAreReadConcurrently(t *testing.T) {
+	t.Parallel()
+	const requestDuration = 100 * time.Millisecond
+	s, stopLoad := startArchives(t)
+	s.Clock.RunFor(40 * time.Second)
+	stopLoad()
+	o, referrer := s.Organizations[0], s.Organizations[1]
+	s.Clock.RunFor(5 * time.Second)
+	var targets []block.ID
+	for _, creator := range []*Organization{o, s.Organizations[2]} {
+		old := creator.listOldBlocks(o.Nodes[0])
+		for index := range 8 {
+			targets = append(targets, old[index*len(old)/8])
+		}
+	}
+	o.restartWithoutCaches()
+	for _, node := range o.Nodes {
+		node.SetSyncDuration(requestDuration) // That of every job.
+	}
+	record := referrer.NewRecord(10, targets...)
+	referrer.Append(record)
+	if !s.Clock.RunUntil(
+		10*requestDuration,
+		func() bool { return record.ID.Sequence > 0 && o.Nodes[0].IsExposing(record.ID) },
+	) {
+		t.Errorf("a block with %d old pointers takes over the time of 10 requests", len(targets))
+	}
 }

@@ -35,7 +35,10 @@ func NewArchive(members *roster.Roster) *Archive {
 
 // Open returns one node's handle, with an empty cache.
 func (a *Archive) Open() *archive.Archive {
-	return archive.New(context.Background(), a.Objects, "test", archive.DefaultCacheBytes)
+	return archive.New(
+		context.Background(),
+		archive.Options{Store: a.Objects, Directory: "test", CacheBytes: archive.DefaultCacheBytes},
+	)
 }
 
 // NewStoreOptions returns the options of an empty store that uses the archive.

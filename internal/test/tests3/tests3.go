@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ var portFlags = []string{
 	"filer.port.grpc",
 }
 
-// Start returns the URL of an empty bucket. It skips the test if the program weed is missing, except in CI.
+// Start returns the URL of a new bucket. It skips the test if the program weed is missing, except in CI.
 func Start(t testing.TB) (url string) {
 	t.Helper()
 	program, directory := testtool.FindProgram(t, "weed"), t.TempDir()
@@ -88,6 +89,10 @@ func createBucket(t testing.TB, endpoint string) (err error) {
 		if _, err = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket)}); err == nil {
 			break
 		}
+	}
+	if err == nil { // The first write allocates volumes, which can take longer than a node waits.
+		input := &s3.PutObjectInput{Bucket: new(bucket), Key: new("first"), Body: strings.NewReader("first")}
+		_, err = client.PutObject(t.Context(), input)
 	}
 	return err
 }
