@@ -30,6 +30,10 @@ paired holds every committed entry, and the command says so.
 
 An empty disk beside an old one (461, 511) is the same state. The old design continued there by itself in some cases, although two disks were lost.
 
+A survivor that led while it was cut off has entries that the other two replaced, and only the peers' blocks reveal that. The remedy for this alarm used to be a backup or
+the loss of all content. Checking the entries before they commit would need the peers' reports before any election, and a dry run of up to 32 MiB of log. Instead the second
+`lace recover` finds the first contradicted block, and each node replaces the log from that entry by an empty one of a much higher term. It serves volume snapshots too.
+
 ## Wrong guesses
 
 - **Two copies of the ID were to make its loss negligible.** `TestRandomFaults` flips 8 bits in random files, and hit both in 6 of 40 seeds. The node moved its

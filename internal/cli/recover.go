@@ -37,7 +37,7 @@ func newRecoverCommand(env *environment) *cobra.Command {
 		if !*isRiskAccepted {
 			return withHint(errors.New("nothing was changed. "+survivorRisk), "repeat the command with --accept-risk")
 		}
-		// At most one node accepts the call.
+		// Only the survivor accepts the call, or each node whose restored log contradicts the published chain.
 		responses, errs := callNodes(command.Context(), api,
 			func(ctx context.Context, node lacev1.LaceServiceClient) (*lacev1.OverrideRecoveryResponse, error) {
 				return node.OverrideRecovery(ctx, &lacev1.OverrideRecoveryRequest{

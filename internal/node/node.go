@@ -180,7 +180,7 @@ func (n *node) superviseCore(ctx context.Context) error {
 				n.logger.Warn("the node takes its index back with its renewed mesh certificate", "close_error", closeErr)
 				continue
 			}
-			if errors.Is(err, cluster.ErrOutbid) || errors.Is(err, cluster.ErrDiscarded) {
+			if cluster.IsRestartRequest(err) {
 				n.logger.Warn("the node recovers again as a new process", "reason", err, "close_error", closeErr)
 				continue
 			}

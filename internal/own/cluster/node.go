@@ -227,6 +227,9 @@ func Open(options Options) (*Node, error) {
 
 // Start begins the node's recovery. It must be the Executor's first callback.
 func (n *Node) Start() error {
+	if err := n.truncateIfDue(); err != nil {
+		return err
+	}
 	memory := &n.options.Process.memory
 	if memory.record != nil {
 		n.record.record = *memory.record

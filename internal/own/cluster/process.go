@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -21,6 +22,8 @@ type Process struct {
 	// supersededBy is the generation of the process that has taken the node index, or nil.
 	supersededBy atomic.Pointer[uint64]
 	memory       memory
+	// truncatedIndex is the argument of Node.Truncate, until the next Node starts.
+	truncatedIndex uint64
 }
 
 // MayRejoin reports whether the process was superseded, but now has a later certificate than its successor.
@@ -74,4 +77,9 @@ type certifiedLink interface {
 	Certificate() string
 	// VerifySiblingCertificate returns the generation of a certificate that a root key has issued for nodeIndex.
 	VerifySiblingCertificate(nodeIndex int, encoding string) (generation uint64, err error)
+}
+
+// IsRestartRequest reports whether a Node has stopped only so that the Process's next one recovers as a new process.
+func IsRestartRequest(err error) bool {
+	return errors.Is(err, ErrOutbid) || errors.Is(err, ErrDiscarded) || errors.Is(err, ErrTruncating)
 }

@@ -8,12 +8,14 @@
 package ownchain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sort"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -37,6 +39,8 @@ type Options struct {
 	Member    block.MemberID
 	// CheckpointBytes is the growth of the log at which a checkpoint is due. The default is 32 MiB.
 	CheckpointBytes int64
+	// IgnoresCheckpoint makes Open discard the checkpoint, so that no entry is applied.
+	IgnoresCheckpoint bool
 	// Published, unless it is zero, is a block that Check compares with the log.
 	Published block.ID
 	// CreateTemporary, unless it is nil or fails, holds the indexes that Check rebuilds. They are otherwise in memory.
@@ -93,10 +97,10 @@ func Open(options Options) (*Chain, error) {
 	}
 	checkpoint, err := readCheckpoint(&options)
 	var chain *Chain
-	if err == nil {
+	if err == nil && !options.IgnoresCheckpoint {
 		chain, err = openAt(options, checkpoint)
 	}
-	if errors.Is(err, slotfile.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+	if options.IgnoresCheckpoint || errors.Is(err, slotfile.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 		err = discardCheckpoint(&options)
 		if err == nil {
 			chain, err = openAt(options, newEmptyState(&options))
@@ -240,6 +244,23 @@ func (c *Chain) GetSigningKey(sequence uint64) SigningKey {
 		}
 	}
 	return SigningKey{}
+}
+
+// FindEntry returns the index of the entry that has added the block at sequence, and the last block before that entry.
+func (c *Chain) FindEntry(sequence uint64) (index, previousSequence uint64, _ error) {
+	slot, err := c.getSlot(sequence)
+	index = 1 + uint64(sort.Search(int(c.appliedIndex), func(i int) bool {
+		_, endOffset, offsetErr := c.log.GetOffsets(uint64(i) + 1)
+		err = cmp.Or(err, offsetErr)
+		return endOffset > slot.item.Offset
+	}))
+	entryOffset, _, offsetErr := c.log.GetOffsets(index)
+	for err = cmp.Or(err, offsetErr); err == nil && sequence > 0 && slot.item.Offset >= entryOffset; {
+		if sequence--; sequence > 0 {
+			slot, err = c.getSlot(sequence)
+		}
+	}
+	return index, sequence, err
 }
 
 // FindKey returns the sequence of the block that used an idempotency key, or 0.

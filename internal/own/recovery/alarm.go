@@ -77,7 +77,7 @@ func (c *Confirmer) CheckOwnBlocks() (block.ID, error) {
 		}
 		alarm.checkedHead = storeHead
 		if committed != storeHead {
-			c.RaiseAlarm(fmt.Sprintf(conflictingBlockFormat, storeHead) + heldGraphHint)
+			c.raiseConflictAlarm(fmt.Sprintf(conflictingBlockFormat, storeHead))
 		}
 	case c.state != Confirmed || !c.options.Node.IsCaughtUp() || alarm.unappliedBlock.Sequence <= headSequence:
 		alarm.unappliedBlock, alarm.unappliedTick = storeHead, tickCount

@@ -9,6 +9,7 @@
 //	adoption.go        commits the published blocks that the log lacks
 //	erasure_scan.go    repeats the erasures that those blocks record
 //	alarm.go           stops signing if the graph contradicts the log
+//	contradiction.go   finds where a restored log does so
 //	held_graph.go      releases a starting node's graph
 //	blocked_leader.go  a leader that cannot confirm yields
 //	recovered_log.go   tells the graph which own blocks to await
@@ -142,7 +143,7 @@ func New(options Options) *Confirmer {
 	c := &Confirmer{options: &options, reports: newPeerReports(options.Executor, options.Graph)}
 	c.marks = markState{options.IsRestored, options.IsBootstrap, options.Marks.IsRestoreSuspended()}
 	c.state = c.getUnconfirmedState()
-	c.adopter = &adopter{Options: &options, onDone: c.confirmChain, onConflict: c.RaiseAlarm}
+	c.adopter = &adopter{Options: &options, onDone: c.confirmChain, onConflict: c.raiseConflictAlarm}
 	c.recovered.reportedSequence = quorum.UnknownOwnSequence
 	options.Graph.SetRecoveredOwnSequence(quorum.UnknownOwnSequence)
 	return c

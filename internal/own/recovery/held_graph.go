@@ -42,7 +42,7 @@ func (c *Confirmer) compareHeldGraph() error {
 	case committed == storeHead:
 		c.options.Node.ReleaseGraph()
 	case committed != stored:
-		c.RaiseAlarm(fmt.Sprintf(conflictingBlockFormat, stored) + heldGraphHint)
+		c.raiseConflictAlarm(fmt.Sprintf(conflictingBlockFormat, stored))
 	}
 	return nil
 }

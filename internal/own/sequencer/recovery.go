@@ -1,9 +1,15 @@
 package sequencer
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
+
+// truncationDelay lets the response leave before the node closes its API, and the command reach the siblings.
+const truncationDelay = time.Second
 
 // recoveryHost is the Sequencer as its recovery.Confirmer sees it.
 type recoveryHost struct {
@@ -59,13 +65,20 @@ type Survivor struct {
 }
 
 // RecoverFromSurvivor continues the organization from this node's disk, in a new cluster and as after a restore. It
-// fails with cluster.ErrNoSoleSurvivor unless both siblings are linked and have lost their data.
+// fails with cluster.ErrNoSoleSurvivor unless both siblings are linked and have lost their data. If a restored log
+// contradicts the published chain, it drops that part instead, and the Sequencer stops with cluster.ErrTruncating.
 func (s *Sequencer) RecoverFromSurvivor(done func(Survivor, error)) {
 	request := s.operations.admit(0, func(err error) { done(Survivor{}, err) })
 	if request == nil {
 		return
 	}
 	s.postOperation(request, func() error { return nil }, func() error {
+		if sequence, err := s.confirmer.FindContradiction(); err != nil {
+			request.fail(fmt.Errorf("%w: compare the log with the graph: %w", ErrUnavailable, err))
+			return nil
+		} else if sequence > 0 {
+			return s.dropEntriesFrom(sequence, request, done)
+		}
 		isComplete, err := s.node.CheckSoleSurvivor()
 		if err != nil {
 			request.fail(err)
@@ -81,6 +94,17 @@ func (s *Sequencer) RecoverFromSurvivor(done func(Survivor, error)) {
 		}
 		return nil
 	})
+}
+
+func (s *Sequencer) dropEntriesFrom(sequence uint64, request *operation, done func(Survivor, error)) error {
+	index, keptSequence, err := s.chain.FindEntry(sequence)
+	if err != nil || !request.finish() {
+		return err
+	}
+	s.logger.Warn("the operator drops the end of the log, which contradicts the graph", "kept_sequence", keptSequence)
+	done(Survivor{Sequence: keptSequence}, nil)
+	s.executor.Schedule(truncationDelay, func() error { return s.node.Truncate(index) })
+	return nil
 }
 
 // GetAdoptedSequence returns a sequence that no adopted block exceeds. Such a block has no record and no idempotency

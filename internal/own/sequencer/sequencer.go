@@ -177,6 +177,8 @@ func New(options Options) (*Sequencer, error) {
 		NetworkID:       options.NetworkID,
 		Member:          options.Self.Member,
 		CheckpointBytes: options.CheckpointBytes,
+
+		IgnoresCheckpoint: options.Process != nil && options.Process.IsTruncationDue(),
 	})
 	if err != nil {
 		return nil, err

@@ -247,7 +247,7 @@ func (o *Organization) overrideAbsentPeers() {
 // handleDivergence plays the operator after a restore of volume snapshots. If
 // they revive a log entry that another leader had replaced, the log contradicts
 // the published chain. The nodes must then raise the alarm instead of signing,
-// and the operator wipes them so that they adopt the chain from their peers.
+// and the operator drops that end of the log or, without a mark, wipes them so that they adopt the chain from their peers.
 func (o *Organization) handleDivergence() {
 	running := slices.DeleteFunc(o.listRunning(), func(node *Node) bool { return node.isFromBeforeRestore })
 	if !o.mayDiverge ||
@@ -255,9 +255,20 @@ func (o *Organization) handleDivergence() {
 		return
 	}
 	s := o.simulation
-	isContradicting := func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) }
+	isContradicting := func(node *Node) bool {
+		// The checker cannot compare a head beyond the published chain.
+		head := node.Core().Sequencer.Status().Head
+		return s.checker.IsContradicting(head) || head.Sequence > o.restoredSequence && o.isRestoring
+	}
 	if !slices.ContainsFunc(running, isContradicting) {
 		s.failf("%v has raised an alarm although its log agrees with its chain\n%s", o, s.describeNodes())
+	}
+	isAdvised := func(node *Node) bool { return strings.Contains(node.Core().Sequencer.Status().Alarm, "lace recover") }
+	if slices.ContainsFunc(running, isAdvised) {
+		for _, node := range running {
+			node.Core().Sequencer.RecoverFromSurvivor(func(sequencer.Survivor, error) {})
+		}
+		return
 	}
 	o.RestoreAll(newBackup(simdisk.New(0)))
 	o.Start()

@@ -277,7 +277,7 @@ func (n *Node) reopenLater(cause error) {
 		n.checkOutbid()
 	} else if errors.Is(cause, cluster.ErrDiscarded) {
 		n.recordDiscard()
-	} else if !n.mayFail {
+	} else if !n.mayFail && !errors.Is(cause, cluster.ErrTruncating) {
 		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
 	}
 	n.simulation.Clock.Schedule(reopenDelay, func() {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -510,4 +511,39 @@ func TestTwoDisksFromBeforeARestoreShowNoDiscardedBlock(t *testing.T) {
 	o.keepsDiscardedDisks, o.hasLostTwoDisks = false, true
 	o.appendAndWait(1)
 	s.CheckFinalState()
+}
+
+func TestSurvivorThatLedWhileCutOffKeepsItsCommittedRecords(t *testing.T) {
+	t.Parallel()
+	for variant := range 4 {
+		// The published chain is shorter than the survivor's log, or longer.
+		s := startScenario(t, Config{OrganizationCount: 2, CheckpointBytes: int64(variant / 2)})
+		o := s.Organizations[0]
+		kept := o.appendAndWait(5)[4].ID
+		s.WaitForSync()
+		survivor := o.FindLeader()
+		heal := s.Isolate(survivor)
+		for range 3 {
+			survivor.Core().Sequencer.Append([]sequencer.AppendRequest{{Payload: []byte("replaced")}},
+				func([]sequencer.AppendResult) {})
+		}
+		s.Clock.RunFor(10 * time.Second)
+		last := o.appendAndWait([]int{1, 6}[variant%2])
+		s.waitForExposure(last[len(last)-1].ID, s.Organizations[1])
+		o.PowerOff()
+		heal()
+		o.RestoreAll(o.snapshotSurvivor(survivor))
+		o.Start()
+		isAlarmed := func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }
+		if !s.Clock.RunUntil(SyncTimeout, func() bool { return slices.ContainsFunc(o.listRunning(), isAlarmed) }) {
+			t.Fatalf("no node has found the contradiction\n%s", s.describeNodes())
+		}
+		s.WaitUntilReady()
+		o.appendAndWait(1)
+		var state sequencer.ContentState
+		survivor.Core().Sequencer.ReadContent(kept, func(content sequencer.Content, _ error) { state = content.State })
+		if s.CheckFinalState(); state != sequencer.ContentAvailable {
+			t.Fatalf("block %v has state %d, expected its record", kept, state)
+		}
+	}
 }

@@ -43,7 +43,7 @@ func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	if closer.process != nil && closer.Core().Replica.IsBarred(remote.Member) {
 		return // updatePeers checks every conviction
 	}
-	if errors.Is(reason, cluster.ErrSuperseded) || errors.Is(reason, cluster.ErrDiscarded) {
+	if errors.Is(reason, cluster.ErrSuperseded) || cluster.IsRestartRequest(reason) {
 		return // The link of a process outlives its power loss. checkSuperseded covers a process that runs.
 	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {

@@ -67,6 +67,37 @@ func (s *scenario) restoreBackup() {
 	}
 }
 
+// loseTwoDisks wipes two nodes under load, and runs the operator's command. The survivor has been in every quorum, so
+// every promise must hold.
+func (s *scenario) loseTwoDisks() {
+	lost := s.nodes[:2]
+	s.stop(lost[1:], syscall.SIGKILL)
+	load.Sleep(s.ctx, pairingTime)
+	s.stop(lost[:1], syscall.SIGKILL)
+	for _, node := range lost {
+		s.recordStep(node, "data directory removed")
+		s.runStep(func() error { return os.RemoveAll(s.devnet.getProcess(node).DataDirectory) })
+	}
+	s.start(lost)
+	s.sleep(3 * time.Second)
+	profile := s.devnet.Organizations[lost[0].Organization].Profile
+	s.retryCommand("recovery", func() error {
+		return s.devnet.runCommand(s.ctx, "--profile", profile, "recover", "--accept-risk")
+	})
+}
+
+// retryCommand repeats run until it succeeds, or records a failure after the recovery timeout.
+func (s *scenario) retryCommand(description string, run func() error) {
+	deadline := time.Now().Add(s.recoveryTimeout)
+	for err := run(); err != nil && load.Sleep(s.ctx, 200*time.Millisecond); err = run() {
+		if time.Now().After(deadline) {
+			s.recordFailure(s.nodes[0], "no %s at %s succeeded: %v", description, s.nodes[0], err)
+			return
+		}
+		s.recordStep(s.nodes[0], err.Error())
+	}
+}
+
 // backUpCorruptLog damages the log of a running node, and repeats a backup of that node until it succeeds.
 func (s *scenario) backUpCorruptLog() {
 	s.pause(1, func() (err error) {
@@ -77,14 +108,7 @@ func (s *scenario) backUpCorruptLog() {
 		}
 		return err
 	})
-	deadline := time.Now().Add(s.recoveryTimeout)
-	for err := s.takeBackup(); err != nil && load.Sleep(s.ctx, 200*time.Millisecond); err = s.takeBackup() {
-		if time.Now().After(deadline) {
-			s.recordFailure(s.nodes[0], "no backup of the damaged %s succeeded: %v", s.nodes[0], err)
-			return
-		}
-		s.recordStep(s.nodes[0], err.Error())
-	}
+	s.retryCommand("backup of the damaged log", s.takeBackup)
 }
 
 func (s *scenario) getBackupPath() string {

@@ -39,9 +39,9 @@ const WrongClock = "wrong-clock"
 const faultKillNetwork = "kill-network"
 
 // exclusiveFaults involve other organizations, so each gets a round of its own.
-var exclusiveFaults = []string{"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "corrupt-sealed"}
+var exclusiveFaults = []string{"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "corrupt-sealed"}
 
-// scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
+// scenarios holds the faults. Most damage at most one disk, that of nodes[0], as docs/fault-model.md requires.
 var scenarios = map[string]func(s *scenario){
 	"kill-one":       func(s *scenario) { s.expectAppends(func() { s.restart(1, syscall.SIGKILL, nil) }) },
 	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, s.runOfflineCheck) },
@@ -139,6 +139,7 @@ var scenarios = map[string]func(s *scenario){
 	"replace-and-return":        (*scenario).replaceAndReturn,
 	"clone":                     (*scenario).runClone,
 	"restore":                   (*scenario).restoreBackup,
+	"lose-two":                  (*scenario).loseTwoDisks,
 	"backup-corrupt":            (*scenario).backUpCorruptLog,
 	"rotate-key":                func(s *scenario) { s.expectAppends(func() { s.rotateKey(nil) }) },
 	"rotate-key-and-kill": func(s *scenario) {
