@@ -111,7 +111,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 
 func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 	request := proto.CloneOf(w.request)
-	request.Cursor = w.getCursor()
+	request.Cursor, request.AcceptCursorSuffix = w.getCursor(), true
 	ctx, cancel := context.WithCancel(copyCallInfo(ctx))
 	stream := &watchStream{
 		nodeIndex: nodeIndex, cancel: cancel, lag: map[string]struct{}{},
@@ -131,12 +131,25 @@ func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 			return
 		}
 		defer responses.Close() //nolint:errcheck // The stream is abandoned or has already failed.
+		var cursor strings.Builder
 		for err == nil && ctx.Err() == nil {
 			var response *lacev1.WatchBlocksResponse
-			response, err = responses.Receive()
+			if response, err = responses.Receive(); err == nil {
+				completeCursor(response, &cursor)
+			}
 			publish(watchEvent{stream, response, err})
 		}
 	})
+}
+
+// completeCursor replaces the suffix of response by the whole cursor. previous has that of the stream's last response.
+func completeCursor(response *lacev1.WatchBlocksResponse, previous *strings.Builder) {
+	if response.GetCursorSuffix() == "" {
+		previous.Reset()
+	}
+	previous.WriteString(response.GetCursor())
+	previous.WriteString(response.GetCursorSuffix())
+	response.Cursor, response.CursorSuffix = previous.String(), ""
 }
 
 // copyCallInfo gives a stream its own CallInfo, which Connect writes without a lock, with the caller's request headers.

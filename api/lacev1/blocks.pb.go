@@ -729,8 +729,10 @@ type WatchBlocksRequest struct {
 	// Without a cursor, starts after the blocks that the node exposes now.
 	FromNow             bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	IncludeAttestations bool `protobuf:"varint,4,opt,name=include_attestations,json=includeAttestations,proto3" json:"include_attestations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Lets a response have cursor_suffix instead of cursor, whose size follows the number of members.
+	AcceptCursorSuffix bool `protobuf:"varint,5,opt,name=accept_cursor_suffix,json=acceptCursorSuffix,proto3" json:"accept_cursor_suffix,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchBlocksRequest) Reset() {
@@ -791,6 +793,13 @@ func (x *WatchBlocksRequest) GetIncludeAttestations() bool {
 	return false
 }
 
+func (x *WatchBlocksRequest) GetAcceptCursorSuffix() bool {
+	if x != nil {
+		return x.AcceptCursorSuffix
+	}
+	return false
+}
+
 // The first response carries the starting cursor. Known evidence precedes all blocks. A response
 // with neither blocks nor evidence is a heartbeat: the node is current and has nothing more.
 type WatchBlocksResponse struct {
@@ -802,7 +811,9 @@ type WatchBlocksResponse struct {
 	Evidence     []*Evidence    `protobuf:"bytes,3,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	Attestations []*Attestation `protobuf:"bytes,4,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// Whether the node may have a backlog after this response.
-	HasMore       bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// Set instead of cursor, which is then the previous response's cursor followed by this text.
+	CursorSuffix  string `protobuf:"bytes,6,opt,name=cursor_suffix,json=cursorSuffix,proto3" json:"cursor_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +881,13 @@ func (x *WatchBlocksResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *WatchBlocksResponse) GetCursorSuffix() string {
+	if x != nil {
+		return x.CursorSuffix
+	}
+	return ""
 }
 
 type GetFrontierRequest struct {
@@ -1347,18 +1365,20 @@ const file_lacev1_blocks_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x0e.lace.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x128\n" +
-	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\"\xa3\x01\n" +
+	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\"\xd5\x01\n" +
 	"\x12WatchBlocksRequest\x12'\n" +
 	"\x06filter\x18\x01 \x01(\v2\x0f.lace.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x121\n" +
-	"\x14include_attestations\x18\x04 \x01(\bR\x13includeAttestations\"\xd9\x01\n" +
+	"\x14include_attestations\x18\x04 \x01(\bR\x13includeAttestations\x120\n" +
+	"\x14accept_cursor_suffix\x18\x05 \x01(\bR\x12acceptCursorSuffix\"\xfe\x01\n" +
 	"\x13WatchBlocksResponse\x12&\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x0e.lace.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12-\n" +
 	"\bevidence\x18\x03 \x03(\v2\x11.lace.v1.EvidenceR\bevidence\x128\n" +
 	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\x12\x19\n" +
-	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\x14\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12#\n" +
+	"\rcursor_suffix\x18\x06 \x01(\tR\fcursorSuffix\"\x14\n" +
 	"\x12GetFrontierRequest\"a\n" +
 	"\x13GetFrontierResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\tR\x05heads\x12\x16\n" +

@@ -117,6 +117,7 @@ func (i *instance) startAPI() (err error) {
 		FS:            n.options.FS,
 		GetReadStall:  n.reads.getStall,
 		GetHostStatus: i.getHostStatus,
+		Finalized:     i.Finalized,
 
 		CheckMeshCertificate: i.checkMeshCertificate,
 		MaxConnections:       n.portLimits.CountConnections(),

@@ -53,7 +53,7 @@ func (s *adminService) SubmitUpdate(
 // whose certificate its roster does not verify.
 func (s *adminService) awaitSiblingUpdates(ctx context.Context) error {
 	err := runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
-		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
+		return s.Replica.AwaitSiblingFrontier(ctx, nil)
 	})
 	if !s.Replica.IsRecovered() || s.Replica.Roster().CheckPin(s.Self.Member) != nil ||
 		s.CheckMeshCertificate != nil && s.CheckMeshCertificate() != nil {

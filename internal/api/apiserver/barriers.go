@@ -32,16 +32,23 @@ const (
 )
 
 // scope selects the creators whose blocks an answer depends on. Every scope includes the roster updates and proofs.
-type scope func(creator block.MemberID) bool
+type scope struct {
+	// creators is sorted. It is empty in documentScope and graphScope.
+	creators  []block.MemberID
+	hasBlocks bool
+}
 
-// documentScope selects no creator.
-var documentScope scope
-
-func selectAllCreators(block.MemberID) bool { return true }
+// documentScope selects no creator, and graphScope all.
+var documentScope, graphScope = scope{}, scope{hasBlocks: true}
 
 // newScope selects creators, or all if there are none.
 func newScope(creators ...block.MemberID) scope {
-	return func(creator block.MemberID) bool { return len(creators) == 0 || slices.Contains(creators, creator) }
+	return scope{slices.SortedFunc(slices.Values(creators), block.MemberID.Compare), true}
+}
+
+func (s scope) selectsCreator(creator block.MemberID) bool {
+	_, isListed := slices.BinarySearchFunc(s.creators, creator, block.MemberID.Compare)
+	return isListed || s.hasBlocks && len(s.creators) == 0
 }
 
 // awaitSiblingFrontier returns "unavailable" unless a later lookup may give a negative answer within selected.
@@ -56,7 +63,7 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 		timeout = staleBarrierTimeout
 	}
 	err := s.runFrontierBarrier(ctx, timeout, selected)
-	if err != nil || selected == nil {
+	if err != nil || !selected.hasBlocks {
 		return err
 	}
 	return s.checkGraphPresent()
@@ -104,7 +111,10 @@ func (s *backend) runFrontierBarrier(ctx context.Context, timeout time.Duration,
 		timeout = lacev1.MaxWait
 	}
 	return runBarrier(ctx, timeout, func(ctx context.Context) error {
-		return s.Replica.AwaitSiblingFrontier(ctx, selected)
+		if !selected.hasBlocks {
+			return s.Replica.AwaitSiblingFrontier(ctx, nil)
+		}
+		return s.Replica.AwaitSiblingFrontier(ctx, selected.selectsCreator)
 	})
 }
 
@@ -179,7 +189,7 @@ func (b *barrierStream) Receive(message any) error {
 	case err != nil:
 		return err
 	case b.policy.needs == stateCurrent:
-		return b.backend.awaitSiblingFrontier(b.ctx, selectAllCreators)
+		return b.backend.awaitSiblingFrontier(b.ctx, graphScope)
 	case b.policy.needs == stateDocumentsCurrent:
 		return b.backend.awaitSiblingFrontier(b.ctx, documentScope)
 	case b.policy.needs == stateMarksCurrent:

@@ -107,7 +107,7 @@ func (s *blockService) GetWitnesses(
 	}
 	var eligible, others []block.MemberID
 	var tracker *witness.Tracker
-	_, err = s.waitUntil(ctx, deadline, selectAllCreators, func() (_ bool, err error) {
+	_, err = s.waitUntil(ctx, deadline, graphScope, func() (_ bool, err error) {
 		// A member that is barred during the wait or the search stops counting, also as a path, so the search starts again.
 		for isSearched := false; ; isSearched = true {
 			if latest := s.listEligibleWitnesses(); tracker == nil || !slices.Equal(latest, eligible) {

@@ -42,9 +42,11 @@ func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cu
 // waitForHeads returns nil once the node exposes the heads of a cursor, "failed_precondition" if
 // the organization has lost one, and otherwise "unavailable".
 func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) error {
-	heads := missing
-	selectsHead := func(creator block.MemberID) bool { return len(heads.HeadsOf(creator)) > 0 }
-	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), selectsHead, func() (bool, error) {
+	creators := make([]block.MemberID, len(missing))
+	for index, head := range missing {
+		creators[index] = head.Creator
+	}
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), newScope(creators...), func() (bool, error) {
 		for ; len(missing) > 0; missing = missing[1:] {
 			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
 				return false, err

@@ -119,7 +119,7 @@ func (s *recordService) awaitVerdicts(ctx context.Context) error {
 		if err := admission.GetCall(ctx).AwaitIdleTime(ctx); err != nil { // A search follows.
 			return err
 		}
-		return s.awaitSiblingFrontier(ctx, selectAllCreators)
+		return s.awaitSiblingFrontier(ctx, graphScope)
 	}
 	remedy := "add space, or erase them regardless with abandon (lace erase --abandon)"
 	if s.Sequencer.Status().HasSiblingWithSpace {

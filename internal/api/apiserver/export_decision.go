@@ -173,7 +173,7 @@ func (e *exporter) discloseKept(ctx context.Context, id block.ID) (*block.Disclo
 
 // addReferencingBlocks adds the tagged blocks that reference id.
 func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges *rangeSet) error {
-	if err := e.awaitSiblingFrontier(ctx, selectAllCreators); err != nil {
+	if err := e.awaitSiblingFrontier(ctx, graphScope); err != nil {
 		return err
 	}
 	reader := feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id})

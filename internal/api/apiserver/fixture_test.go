@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -39,6 +40,7 @@ type fixture struct {
 	network   *testnetwork.Network
 	chains    []*testnetwork.Chain
 	store     *blockstore.Store
+	finalized protocol.Finalized
 	replica   *fakeReplica
 	sequencer *fakeSequencer
 	tokens    *auth.Authenticator
@@ -293,7 +295,8 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 			}
 			return nil
 		},
-		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
+		Finalized: &f.finalized,
+		Store:     f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
 		Self: network.Peer{Member: f.network.Members[0].ID}, FS: simdisk.New(0).FS(), Directory: "api",
 	}))
 	f.server, f.closeServer = server, sync.OnceValue(server.Close)

@@ -12,15 +12,20 @@ import (
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
-// pager reads the blocks that one filter selects.
-type pager interface {
-	// waitForPublication returns once the node exposes the acknowledged blocks that a list must include.
-	waitForPublication(ctx context.Context) error
+// watchSource reads the blocks that one filter selects.
+type watchSource interface {
 	// fillPage adds blocks until target is full. hasMore is false if it reached the current end of the store.
 	fillPage(ctx context.Context, target *page) (hasMore bool, err error)
-	Cursor() feed.Cursor
-	// ReleaseBuffers frees what the pager has read ahead.
+	TakeCursorChange() feed.CursorChange
+	// ReleaseBuffers frees what the source has read ahead.
 	ReleaseBuffers()
+}
+
+// pager is a watchSource that also serves lists.
+type pager interface {
+	watchSource
+	// waitForPublication returns once the node exposes the acknowledged blocks that a list must include.
+	waitForPublication(ctx context.Context) error
 }
 
 type headerPager struct {
@@ -28,10 +33,10 @@ type headerPager struct {
 	repeatedCreators []block.MemberID
 }
 
-func (p headerPager) Cursor() feed.Cursor {
-	cursor := p.Reader.Cursor()
-	cursor.RepeatedCreators = p.repeatedCreators
-	return cursor
+func (p headerPager) TakeCursorChange() feed.CursorChange {
+	change := p.Reader.TakeCursorChange()
+	change.RepeatedCreators = p.repeatedCreators
+	return change
 }
 
 func (headerPager) waitForPublication(context.Context) error { return nil }
@@ -130,7 +135,7 @@ func (s *blockService) readPage(
 			}
 			response.HasMore = true
 		}
-		end := source.Cursor()
+		end := source.TakeCursorChange().Cursor // The first change is complete.
 		response.Cursor, shown = end.Encode(), next.listShown(end)
 		response.Blocks, response.Attestations, err = s.describePage(ctx, next, response)
 		return next.usedBytes + len(response.GetCursor()), err

@@ -34,7 +34,9 @@ type page struct {
 	limit, capacityBytes int
 	includesAttestations bool
 
-	blocks []feed.Block
+	// blocks is empty in a page from the shared feed, which has only blockCount and encoding.
+	blocks     []feed.Block
+	blockCount int
 	// metadata is empty, or has one element per block.
 	metadata []*lacev1.Metadata
 	// rangeEnds has the last block of each range in blocks, and rangeStarts the index at which that range begins.
@@ -89,7 +91,7 @@ func (p *page) addBlock(stored feed.Block, metadata *lacev1.Metadata) {
 		p.usedBytes += metadataBytes + len(metadata.GetKind())
 		p.metadata = append(p.metadata, metadata)
 	}
-	p.blocks = append(p.blocks, stored)
+	p.blocks, p.blockCount = append(p.blocks, stored), p.blockCount+1
 }
 
 // listShown returns blocks whose past covers the page and the cursor that follows it. p may be nil.
@@ -119,16 +121,20 @@ func (s *blockService) describePage(
 	p *page,
 	response blockPage,
 ) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
+	if p.blockCount == 0 {
+		return nil, nil, nil
+	}
+	if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
+		p.encoding = append([]byte(nil), p.encoding...) // a slow client would hold much more than the call has reserved
+	}
 	if len(p.blocks) == 0 {
+		response.ProtoReflect().SetUnknown(p.encoding)
 		return nil, nil, nil
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	current := s.getStanding()
 	current.repeated = p.names.repeated
 	if info.Codec == connect.CodecNameProto {
-		if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
-			p.encoding = nil // a slow client would hold much more than the call has reserved
-		}
 		p.encoding = current.appendBinaryBlocks(slices.Grow(p.encoding, p.usedBytes), p.blocks, p.metadata)
 		response.ProtoReflect().SetUnknown(p.encoding)
 	} else {

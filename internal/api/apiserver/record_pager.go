@@ -69,7 +69,9 @@ func (s *blockService) newRecordPager(
 	return p, s.logAccess(ctx, "list_metadata", fmt.Sprintf("from sequence %d", p.filter.FirstSequence))
 }
 
-func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor} }
+func (p *recordPager) TakeCursorChange() feed.CursorChange {
+	return feed.CursorChange{Cursor: feed.Cursor{Heads: p.cursor}, IsComplete: true}
+}
 
 func (p *recordPager) ReleaseBuffers() {}
 

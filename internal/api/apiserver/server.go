@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quorum"
@@ -100,6 +101,8 @@ type Options struct {
 	Reload func() error
 	// CheckMeshCertificate fails while the roster does not verify the node's own certificate. It may be nil.
 	CheckMeshCertificate func() error
+	// Finalized may be nil.
+	Finalized *protocol.Finalized
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
 	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.
@@ -121,6 +124,7 @@ type backend struct {
 	references *refindex.Index
 	decisions  *decisions.Service
 	returning  returningCallers
+	feed       sharedFeed
 }
 
 // Each service serves one group of calls. Its methods return plain errors, which the interceptor translates.

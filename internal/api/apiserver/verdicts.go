@@ -215,9 +215,10 @@ func (s *backend) appendShown(shown []block.ID, current *decisions.Decision) []b
 
 // getProposalScope returns the members that can give a verdict on proposal.
 func getProposalScope(proposal *decision.Proposal) scope {
-	return func(creator block.MemberID) bool {
-		return creator == proposal.ID.Creator || proposal.MayAnswer(creator)
+	if proposal.Rule == nil {
+		return graphScope
 	}
+	return newScope(append([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties...)...)
 }
 
 // classifyMembers names the members that have no verdict that counts, and those that are against the proposal.

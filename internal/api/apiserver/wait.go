@@ -21,8 +21,9 @@ func parseWait(wait *durationpb.Duration) (time.Time, error) {
 	return time.Now().Add(wait.AsDuration()), nil
 }
 
-// waitUntil calls condition now and after each change of the durable store, until it is met or deadline passes. It
-// reports whether the condition was met. That it was not follows awaitSiblingFrontier for selected.
+// waitUntil calls condition now, after each durable block of a selected creator, and every maxStaleSilence, until it
+// is met or deadline passes. It reports whether the condition was met. That it was not follows awaitSiblingFrontier
+// for selected.
 func (s *backend) waitUntil(
 	ctx context.Context,
 	deadline time.Time,
@@ -30,8 +31,10 @@ func (s *backend) waitUntil(
 	condition func() (bool, error),
 ) (bool, error) {
 	var timer *time.Timer
+	// A call that need not wait subscribes to nothing.
+	getChanged := s.Store.Changed
 	for currentAt := time.Now(); ; {
-		changed, staleness := s.Store.Changed(), s.checkCurrent()
+		changed, staleness := getChanged(), s.checkCurrent()
 		isMet, err := condition()
 		if isMet || err != nil {
 			return isMet, err
@@ -57,6 +60,12 @@ func (s *backend) waitUntil(
 				return false, err
 			}
 			timer = time.NewTimer(timeout)
+			subscription := s.Store.Subscribe(selected.creators)
+			defer subscription.Close() //nolint:gocritic // This branch runs once.
+			getChanged = subscription.GetChanged
+			if next := getChanged(); changed == s.Store.Changed() {
+				changed = next
+			}
 		}
 		select {
 		case <-changed:

@@ -3,22 +3,29 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
 const (
-	// evidencePollInterval is how often a watch on an unchanged store looks for new evidence.
+	// evidencePollInterval is how often a watch without new blocks looks for new evidence.
 	evidencePollInterval = 250 * time.Millisecond
 	// backlogReaderBytes is about what a pager keeps of the log while it has more to return.
 	backlogReaderBytes = 512 << 10
+	// cursorHeadBytes is about what one head adds to the text of a cursor.
+	cursorHeadBytes = 60
 )
 
 // watch is the state of one WatchBlocks call.
@@ -26,17 +33,18 @@ type watch struct {
 	*blockService
 	request  *lacev1.WatchBlocksRequest
 	creators *memberFilter
-	source   pager
+	source   watchSource
+	// subscription wakes the watch for the creators that it selects.
+	subscription *blockstore.Subscription
 	// announced has the offenders whose proofs were sent.
 	announced map[block.MemberID]bool
 	heartbeat
-	// sentCursor is the cursor of the last response.
-	sentCursor string
-	hasMore    bool
+	cursor  watchCursor
+	hasMore bool
 	// page backs the response that is being sent. It can be nil.
 	page *page
-	// start and end are the cursors before and after that response.
-	start, end feed.Cursor
+	// change leads to the cursor of that response. It is nil if there is nothing to send.
+	change *feed.CursorChange
 	// confirmedCount, unless it is 0, limits that response to the blocks that have a second holder.
 	confirmedCount int
 }
@@ -47,10 +55,13 @@ func (s *blockService) WatchBlocks(
 	stream lacev1.LaceServiceWatchBlocksServerStream,
 ) (err error) {
 	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
+	defer w.closeSource()
 	for text := request.GetCursor(); err == nil; {
-		w.sentCursor = ""
-		err = w.sendBlocks(ctx, text, stream)
-		text, err = s.dropLostSummaries(ctx, cmp.Or(w.sentCursor, text), err)
+		w.cursor = watchCursor{}
+		if err = w.sendBlocks(ctx, text, stream); w.cursor.wholeBytes > 0 && errors.Is(err, feed.ErrForeignCursor) {
+			text = w.cursor.sent.Encode()
+		}
+		text, err = s.dropLostSummaries(ctx, text, err)
 	}
 	return err
 }
@@ -72,20 +83,20 @@ func (w *watch) sendBlocks(ctx context.Context, text string, stream lacev1.LaceS
 	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !w.hasBacklog(ctx, cursor) {
 		return err
 	}
-	w.start, w.confirmedCount = cursor, 0
-	if w.source, err = s.newPager(ctx, request.GetFilter(), w.creators, cursor); err != nil {
+	w.cursor.sent, w.confirmedCount = feed.CursorChange{Cursor: cursor, IsComplete: true}, 0
+	if err := w.openSource(ctx); err != nil {
 		return err
 	}
 	call := admission.GetCall(ctx)
-	poll := time.NewTicker(evidencePollInterval)
+	poll := time.NewTimer(evidencePollInterval)
 	defer poll.Stop()
 	for ctx.Err() == nil {
-		changed := s.Store.Changed()
+		changed := w.subscription.GetChanged()
 		response := &lacev1.WatchBlocksResponse{}
 		err := call.FillPage(ctx, selectSource(request.GetFilter()), 0, func(capacityBytes int) (int, error) {
 			return w.fillResponse(ctx, response, capacityBytes)
 		})
-		if err == nil && response.GetCursor() != "" {
+		if err == nil && w.change != nil {
 			err = w.sendResponse(ctx, stream, response)
 		}
 		if err != nil {
@@ -97,14 +108,69 @@ func (w *watch) sendBlocks(ctx context.Context, text string, stream lacev1.LaceS
 			w.page = nil
 		}
 		if !w.hasMore {
-			select {
-			case <-changed:
-			case <-poll.C:
-			case <-ctx.Done():
-			}
+			w.waitForNews(ctx, changed, poll)
 		}
 	}
 	return ctx.Err()
+}
+
+// openSource continues after the last response with a reader of the watch's own.
+func (w *watch) openSource(ctx context.Context) (err error) {
+	w.closeSource()
+	filter := w.request.GetFilter()
+	w.subscription, w.hasMore = w.Store.Subscribe(w.getFilterScope(filter, w.creators).creators), true
+	w.source, err = w.newPager(ctx, filter, w.creators, w.cursor.sent.Cursor)
+	return err
+}
+
+func (w *watch) closeSource() {
+	if follower, isFollower := w.source.(*feedFollower); isFollower {
+		follower.leave()
+	}
+	if w.subscription != nil {
+		w.subscription.Close()
+	}
+	w.source, w.subscription = nil, nil
+}
+
+// tryJoinSharedFeed replaces a source that has just reached the end of the log, if the feed has the same pages.
+func (w *watch) tryJoinSharedFeed(ctx context.Context) {
+	own, isOwn := w.source.(headerPager)
+	if !isOwn || len(own.repeatedCreators) > 0 || w.request.GetIncludeAttestations() ||
+		proto.Size(w.request.GetFilter()) > 0 {
+		return
+	}
+	if info, _ := connect.CallInfoForServerContext(ctx); info.Codec == connect.CodecNameProto {
+		if follower := w.joinSharedFeed(ctx, own.Reader); follower != nil {
+			w.source = follower
+		}
+	}
+}
+
+func (w *watch) acceptsSuffix() bool {
+	return w.request.GetAcceptCursorSuffix() && w.Finalized.Get() >= protocol.V5
+}
+
+// waitForNews returns when the watch may have a response to send, or must end.
+func (w *watch) waitForNews(ctx context.Context, changed <-chan struct{}, poll *time.Timer) {
+	for {
+		select {
+		case <-changed:
+			if pause := w.cursor.getPause() - time.Since(w.sentAt); pause > 0 && !w.acceptsSuffix() {
+				ctxtime.Sleep(ctx, pause)
+			}
+			return
+		case <-poll.C:
+			poll.Reset(ctxtime.Coalesce(evidencePollInterval))
+		case <-ctx.Done():
+			return
+		}
+		isUnannounced := func(proof *block.EquivocationProof) bool { return !w.announced[proof.Offender()] }
+		if isDue, err := w.isDue(ctx, w.checkCurrent()); isDue || err != nil || w.Replica.Roster() != w.creators.roster ||
+			slices.ContainsFunc(w.Replica.Evidence(), isUnannounced) {
+			return
+		}
+	}
 }
 
 // findCurrentCursor returns the cursor that follows all selected blocks that the organization has shown.
@@ -116,7 +182,9 @@ func (s *blockService) findCurrentCursor(ctx context.Context, selected scope) (f
 	if err != nil {
 		return feed.Cursor{}, err
 	}
-	skipped := slices.DeleteFunc(slices.Clone(frontier), func(head block.ID) bool { return !selected(head.Creator) })
+	skipped := slices.DeleteFunc(slices.Clone(frontier), func(head block.ID) bool {
+		return !selected.selectsCreator(head.Creator)
+	})
 	return cursor, s.awaitSecondHolder(ctx, skipped...)
 }
 
@@ -126,10 +194,9 @@ func (w *watch) sendResponse(
 	stream lacev1.LaceServiceWatchBlocksServerStream,
 	response *lacev1.WatchBlocksResponse,
 ) error {
-	if err := w.awaitSecondHolder(ctx, w.page.listShown(w.end)...); err != nil {
+	if err := w.awaitSecondHolder(ctx, w.page.listShown(w.change.Cursor)...); err != nil {
 		if w.confirmedCount = w.countConfirmedBlocks(w.page); w.confirmedCount > 0 {
-			w.hasMore = true
-			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.creators, w.start)
+			return w.openSource(ctx)
 		}
 		return err
 	}
@@ -138,7 +205,8 @@ func (w *watch) sendResponse(
 			return err
 		}
 	}
-	w.sentCursor, w.sentAt, w.start, w.confirmedCount = response.GetCursor(), time.Now(), w.end, 0
+	w.cursor.encodeChange(response, *w.change, w.acceptsSuffix())
+	w.sentAt, w.confirmedCount = time.Now(), 0
 	return stream.Send(response)
 }
 
@@ -158,7 +226,7 @@ func (w *watch) hasBacklog(ctx context.Context, cursor feed.Cursor) (hasMore boo
 }
 
 // fillResponse returns the memory that the watch holds while it sends response. It leaves the
-// cursor empty if there is nothing to send.
+// cursor to sendResponse.
 func (w *watch) fillResponse(
 	ctx context.Context,
 	response *lacev1.WatchBlocksResponse,
@@ -168,29 +236,31 @@ func (w *watch) fillResponse(
 	if keepsBuffers {
 		capacityBytes -= backlogReaderBytes
 	}
-	capacityBytes -= len(w.sentCursor)
+	capacityBytes -= w.cursor.wholeBytes
 	staleness := w.checkCurrent()
 	usedBytes = w.addNewEvidence(response, capacityBytes)
 	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
 	hasNews := w.sentAt.IsZero() || usedBytes > 0
 	hasBlocks := false
-	w.hasMore = true
+	w.hasMore, w.change = true, nil
 	if !hasNews {
 		next := w.newPage(cmp.Or(w.confirmedCount, lacev1.MaxPageSize), capacityBytes, w.request.GetIncludeAttestations())
 		w.page = next
-		if w.hasMore, err = w.source.fillPage(ctx, next); err != nil {
+		w.hasMore, err = w.source.fillPage(ctx, next)
+		// The pager may have skipped a new member's blocks since the last response.
+		if errors.Is(err, errOutsideSharedFeed) || err == nil && w.creators.addMembers(w.Replica.Roster()) {
+			return 0, w.openSource(ctx)
+		}
+		if err != nil {
 			return 0, err
 		}
-		if w.creators.addMembers(w.Replica.Roster()) {
-			// The pager may have skipped the new member's blocks since the last response.
-			w.hasMore = true
-			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.creators, w.start)
-			return 0, err
+		if !w.hasMore {
+			w.tryJoinSharedFeed(ctx)
 		}
 		if response.Blocks, response.Attestations, err = w.describePage(ctx, next, response); err != nil {
 			return 0, err
 		}
-		usedBytes, hasBlocks = next.usedBytes, len(next.blocks) > 0
+		usedBytes, hasBlocks = next.usedBytes, next.blockCount > 0
 	}
 	// A search through a backlog is not silence, so it never ends the watch.
 	if w.hasMore {
@@ -203,15 +273,15 @@ func (w *watch) fillResponse(
 		}
 	}
 	if isDue {
-		w.end = w.source.Cursor()
-		response.Cursor, response.HasMore = w.end.Encode(), w.hasMore
+		w.change, response.HasMore = new(w.source.TakeCursorChange()), w.hasMore
+		usedBytes += max(w.cursor.wholeBytes, len(w.change.Heads)*cursorHeadBytes)
 	}
 	if w.hasMore && keepsBuffers && hasBlocks {
 		usedBytes += backlogReaderBytes
 	} else if w.hasMore && isDue {
 		w.source.ReleaseBuffers()
 	}
-	return usedBytes + len(response.GetCursor()), nil
+	return usedBytes, nil
 }
 
 // addNewEvidence adds the proofs that were not announced, as far as they fit. The first always does.

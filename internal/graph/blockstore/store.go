@@ -101,6 +101,7 @@ type Store struct {
 	runArchiveLookup    func(lookup func()) (isDone bool)
 	rewrites            rewriteLog
 	forkReorderingCount atomic.Uint64
+	subscriptions       subscriptionSet
 
 	// Locks are taken in this order: rebuildMu, sealMu, syncMu, mu. No I/O runs under mu.
 	rebuildMu sync.Mutex

@@ -67,6 +67,7 @@ func (s *Store) syncFlushedGroups() (dueCount int, err error) {
 		}
 	}
 	s.advanceDurable(&work)
+	s.subscriptions.notify(work.heads)
 	s.recycleLivePages(&work)
 	return s.queueMetadata(work.segments), nil
 }

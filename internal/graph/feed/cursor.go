@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -16,6 +17,8 @@ import (
 // The text of a cursor is the base64url form of:
 //
 //	version | frontier | [flags | [fork summary] | [index hint] | [repeated creators]]
+//
+// Any number of suffixes can follow, each suffixSeparator and a CursorChange in the same form.
 const (
 	cursorVersion = 1
 
@@ -144,11 +147,27 @@ func (c Cursor) Encode() string {
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
-// DecodeCursor parses the result of Cursor.Encode. The empty string gives the zero Cursor.
+// DecodeCursor parses the result of Cursor.Encode, and any suffixes after it. The empty string gives the zero Cursor.
 func DecodeCursor(text string) (cursor Cursor, err error) {
 	if text == "" {
 		return Cursor{}, nil
 	}
+	text, suffixes, hasSuffixes := strings.Cut(text, suffixSeparator)
+	if cursor, err = decodePart(text); err != nil || !hasSuffixes {
+		return cursor, err
+	}
+	heads, later := cursor.Heads, []block.ID(nil)
+	for suffix := range strings.SplitSeq(suffixes, suffixSeparator) {
+		if cursor, err = decodePart(suffix); err != nil {
+			return Cursor{}, err
+		}
+		later = append(later, cursor.Heads...)
+	}
+	cursor.Heads = advanceHeads(heads, keepHighestHeads(later))
+	return cursor, nil
+}
+
+func decodePart(text string) (cursor Cursor, err error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(data) == 0 || data[0] != cursorVersion {
 		return Cursor{}, fmt.Errorf("%w: it is not base64url of format version %d", ErrMalformedCursor, cursorVersion)

@@ -21,6 +21,8 @@ type progress struct {
 	isReduced bool
 	forks     ForkSummary
 	isResumed bool
+	// advanced has each creator's last passed block since TakeCursorChange. It is nil if heads has changed otherwise.
+	advanced map[block.MemberID]block.ID
 	// rewriteCount is the view's count when the positions were valid.
 	rewriteCount uint64
 	// position follows the groups whose selected blocks are all passed.
@@ -63,7 +65,7 @@ func (p *progress) resume() error {
 		if err != nil {
 			return err
 		}
-		p.heads = blockorder.NewHeadSet(heads)
+		p.heads, p.advanced = blockorder.NewHeadSet(heads), nil
 	}
 	p.isResumed = true
 	return nil
@@ -85,6 +87,9 @@ func (p *progress) scan(creators []block.MemberID) (*blockstore.Scanner, error) 
 func (p *progress) advance(ancestor, id block.ID) {
 	p.heads.Advance(ancestor, id)
 	p.passedRunCount++
+	if p.advanced != nil {
+		p.advanced[id.Creator] = id
+	}
 	if slices.Contains(p.forks.Creators, id.Creator) {
 		p.forks.Digest = block.Hash{}
 	}
@@ -103,6 +108,7 @@ func (p *progress) compact(isAtEnd bool) (err error) {
 	}
 	// Another node's cursor can cover blocks that this log has after position. They stay until the reader gets there.
 	if p.position > 0 && p.position >= p.forks.Position {
+		p.advanced = nil
 		ahead, err := p.listHeadsAhead()
 		if err != nil {
 			return err

@@ -120,12 +120,26 @@ func NewReader(view blockstore.View, index *refindex.Index, cursor Cursor, filte
 }
 
 // Cursor returns the cursor that resumes after the blocks returned so far.
-func (r *Reader) Cursor() Cursor {
-	cursor := r.progress.getCursor()
+func (r *Reader) Cursor() Cursor { return r.buildCursor(r.progress.heads.ToFrontier()) }
+
+func (r *Reader) buildCursor(heads block.Frontier) Cursor {
+	cursor := Cursor{Heads: heads, IsReduced: r.progress.isReduced, Forks: r.progress.forks}
 	if r.references != nil {
 		cursor.Hint = r.references.getHint()
 	}
 	return cursor
+}
+
+// Position is equal for two readers without a filter that have passed the same blocks, if both have just reached the
+// end of the log.
+type Position struct {
+	group        blockstore.GroupPosition
+	rewriteCount uint64
+}
+
+// GetPosition returns the reader's position in this node's log.
+func (r *Reader) GetPosition() Position {
+	return Position{r.progress.position, r.progress.rewriteCount}
 }
 
 // ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
@@ -258,6 +272,7 @@ func (r *Reader) loadChainRange(head block.ID) error {
 		return err
 	}
 	if first > 1 {
+		r.progress.advanced = nil
 		r.progress.heads = blockorder.HeadSet{signed.GetID(first - 1): {}}
 	}
 	r.queue = append(r.queue, blockorder.Run{Range: signed, First: first, Last: min(last, signed.Last())})
