@@ -44,6 +44,8 @@ type Call struct {
 	lastRequest   RequestMemory
 	// waitBytes is the call's part of the controller's waitBytes.
 	waitBytes int64
+	// encodedFields is the argument of SetEncodedFields.
+	encodedFields [][]byte
 	// decodingRefusal replaces the codec's error, which Connect reports as invalid_argument.
 	decodingRefusal error
 

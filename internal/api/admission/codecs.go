@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
@@ -46,8 +47,26 @@ func (c binaryCodec) UnmarshalRead(ctx context.Context, source io.Reader, messag
 
 func (c binaryCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
 	defer shrinkBuffer(destination)
+	if call := GetCall(ctx); call != nil && len(call.encodedFields) > 0 {
+		fields, byteCount := net.Buffers(call.encodedFields), 0
+		call.encodedFields = nil
+		for _, field := range fields {
+			byteCount += len(field)
+		}
+		if buffer, isBuffer := destination.(*bytes.Buffer); isBuffer {
+			response, _ := message.(proto.Message)
+			buffer.Grow(byteCount + proto.Size(response))
+		}
+		if _, err := fields.WriteTo(destination); err != nil {
+			return err
+		}
+	}
 	return c.BinaryCodec.MarshalWrite(ctx, destination, message)
 }
+
+// SetEncodedFields adds fields in the binary format to the next response, without a copy before the marshaling. The
+// call must have reserved their memory.
+func (c *Call) SetEncodedFields(fields [][]byte) { c.encodedFields = fields }
 
 type jsonCodec struct{ connect.Codec }
 

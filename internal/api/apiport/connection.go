@@ -15,7 +15,7 @@ import (
 type connection struct {
 	port *Port
 	// socket is below the TLS layer, whose Close could block on a write.
-	socket net.Conn
+	socket *outputSocket
 	input  *admission.InputQueue
 	// authorizedCount is the number of calls in progress whose token the node has accepted.
 	authorizedCount atomic.Int64
@@ -70,9 +70,10 @@ func (c *connection) mayRepeatResetCalls() bool {
 
 // openConnection records an accepted socket.
 func (p *Port) openConnection(accepted net.Conn, isRefused bool) *connection {
-	socket := newInputSocket(accepted)
+	input := newInputSocket(accepted)
+	socket := &outputSocket{Conn: input}
 	opened := &connection{
-		port: p, socket: socket, input: socket.queue, isRefused: isRefused,
+		port: p, socket: socket, input: input.queue, isRefused: isRefused,
 		unservedStreams: make(chan struct{}, maxUnservedStreams),
 	}
 	opened.usedAt.Store(int64(time.Since(p.startedAt)))
@@ -83,12 +84,13 @@ func (p *Port) openConnection(accepted net.Conn, isRefused bool) *connection {
 }
 
 // getSocket returns the socket below a connection that a tier serves.
-func getSocket(served net.Conn) net.Conn {
+func getSocket(served net.Conn) *outputSocket {
 	if gate, isGate := served.(*streamGate); isGate {
 		served = gate.Conn
 	}
 	secured, _ := served.(*tls.Conn)
-	return secured.NetConn()
+	socket, _ := secured.NetConn().(*outputSocket)
+	return socket
 }
 
 // closeConnection requires p.mutex. The connection's slot is free once its server has noticed.

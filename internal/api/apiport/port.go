@@ -159,7 +159,7 @@ func (p *Port) completeHandshake(ctx context.Context, opened *connection, window
 	if secured.HandshakeContext(ctx) != nil || secured.ConnectionState().NegotiatedProtocol != "h2" {
 		return secured
 	}
-	output := newUpdateCoalescer(secured, windowBytes)
+	output := newUpdateCoalescer(frameWriter{secured, opened.socket}, windowBytes)
 	return &streamGate{Conn: secured, connection: opened, remainingBytes: prefaceBytes, output: output}
 }
 

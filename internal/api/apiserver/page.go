@@ -34,7 +34,7 @@ type page struct {
 	limit, capacityBytes int
 	includesAttestations bool
 
-	// blocks is empty in a page from the shared feed, which has only blockCount and encoding.
+	// blocks is empty in a page from the shared feed, which has sharedEncodings instead.
 	blocks     []feed.Block
 	blockCount int
 	// metadata is empty, or has one element per block.
@@ -46,7 +46,8 @@ type page struct {
 	// nameBytes is the length of the name of the last block's creator.
 	nameBytes int
 	// encoding is that of the blocks in the binary format.
-	encoding []byte
+	encoding        []byte
+	sharedEncodings [][]byte
 }
 
 // freePages recycles the buffers of watches, which send up to 100 pages per second. An idle watch holds none.
@@ -121,20 +122,19 @@ func (s *blockService) describePage(
 	p *page,
 	response blockPage,
 ) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
-	if p.blockCount == 0 {
-		return nil, nil, nil
-	}
-	if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
-		p.encoding = append([]byte(nil), p.encoding...) // a slow client would hold much more than the call has reserved
-	}
 	if len(p.blocks) == 0 {
-		response.ProtoReflect().SetUnknown(p.encoding)
+		if p.blockCount > 0 {
+			p.encoding = nil // a slow client would hold more than the call has reserved
+		}
 		return nil, nil, nil
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	current := s.getStanding()
 	current.repeated = p.names.repeated
 	if info.Codec == connect.CodecNameProto {
+		if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
+			p.encoding = nil // a slow client would hold much more than the call has reserved
+		}
 		p.encoding = current.appendBinaryBlocks(slices.Grow(p.encoding, p.usedBytes), p.blocks, p.metadata)
 		response.ProtoReflect().SetUnknown(p.encoding)
 	} else {

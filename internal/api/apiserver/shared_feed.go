@@ -3,21 +3,22 @@ package apiserver
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
 const (
-	// sharedPageBytes is the capacity of a shared page. A response takes as many as fit.
-	sharedPageBytes = 256 << 10
-	// maxSharedBytes, two seconds of the peak, bounds the pages that wait for a slow watch.
-	maxSharedBytes = 32 << 20
-	// maxSharedFeedLag is how long the feed may stay behind the log before a joining watch starts it again.
-	maxSharedFeedLag = 2 * time.Second
+	// sharedPageBytes is the capacity of a shared page. One fits the memory that each stream owns.
+	sharedPageBytes = admission.SmallCallBytes
+	// The feed keeps minSharedPageCount pages for watches that are about to join, and up to maxSharedBytes, two seconds
+	// of the peak, for slow followers.
+	minSharedPageCount, maxSharedBytes = 64, 32 << 20
+	// maxSharedFeedPause is how long the followers may leave the feed unread before another watch starts it again.
+	maxSharedFeedPause = 2 * time.Second
 )
 
 // errOutsideSharedFeed tells a watch to continue with a reader of its own.
@@ -29,14 +30,20 @@ type sharedFeed struct {
 	mutex sync.Mutex
 	// reader is nil without followers.
 	reader *feed.Reader
-	// endedAt is when reader last reached the end of the log. isAtEnd is set if it has not read since.
-	isAtEnd bool
-	endedAt time.Time
-	// pages has those that a follower has yet to take. The first has firstSerial.
+	readAt time.Time
+	// pages[0] has firstSerial.
 	pages       []*sharedPage
 	firstSerial uint64
 	byteCount   int
-	followers   map[*feedFollower]struct{}
+	// entries are in ascending order, and precede a page of pages or the next one.
+	entries   []feedEntry
+	followers map[*feedFollower]struct{}
+}
+
+// feedEntry is a point at which a watch can join: the log ended at position before the page with serial.
+type feedEntry struct {
+	position feed.Position
+	serial   uint64
 }
 
 // sharedPage is immutable.
@@ -50,39 +57,65 @@ type feedFollower struct {
 	service *blockService
 	// serial is that of the next page. sharedFeed.mutex guards it.
 	serial uint64
-	change feed.CursorChange
+	// changes follow the last TakeCursorChange. The first is the follower's own.
+	changes []feed.CursorChange
 }
 
-// joinSharedFeed returns a source that continues after reader, which has just reached the end of the log, or nil if the
-// feed is elsewhere.
-func (s *blockService) joinSharedFeed(ctx context.Context, reader *feed.Reader) *feedFollower {
-	f := &s.feed
+// fillPageAndJoin is fillPage for a watch that could follow the feed. It stops at the feed's next entry, so that a watch
+// joins even if it never reaches the end of the log. joined, unless it is nil, continues after target.
+func (s *blockService) fillPageAndJoin(
+	ctx context.Context,
+	reader *feed.Reader,
+	target *page,
+) (joined *feedFollower, hasMore bool, err error) {
+	stop := s.feed.findEntry(reader)
+	reader.SetStop(stop)
+	hasMore, err = headerPager{Reader: reader}.fillPage(ctx, target)
+	if reader.SetStop(nil); hasMore || err != nil {
+		return nil, hasMore, err
+	}
+	return s.feed.addFollower(s, reader, stop), stop != nil, nil
+}
+
+// findEntry returns the first position at which reader can join, or nil.
+func (f *sharedFeed) findEntry(reader *feed.Reader) *feed.Position {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isElsewhere := func() bool { return f.reader != nil && (!f.isAtEnd || f.reader.GetPosition() != reader.GetPosition()) }
-	for hasMore := true; hasMore && isElsewhere(); {
-		if time.Since(f.endedAt) > maxSharedFeedLag {
-			f.reset()
-		} else {
-			hasMore = f.buildPage(ctx, s)
+	for _, entry := range f.entries {
+		if reader.CanStopAt(entry.position) {
+			return &entry.position
 		}
 	}
-	if isElsewhere() {
-		return nil
+	return nil
+}
+
+// addFollower returns a follower for reader, which has reached stop, or nil. With a nil stop, reader is at the end of the
+// log, and becomes that of a feed which has none in use.
+func (f *sharedFeed) addFollower(s *blockService, reader *feed.Reader, stop *feed.Position) *feedFollower {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if end, _ := reader.GetPosition(); stop == nil && reader.CanStopAt(end) {
+		if stop = &end; f.reader == nil || time.Since(f.readAt) > maxSharedFeedPause {
+			f.reset()
+			f.reader, f.readAt, f.followers = reader, time.Now(), map[*feedFollower]struct{}{}
+			f.entries = []feedEntry{{end, f.firstSerial}}
+		}
 	}
-	if f.reader == nil {
-		f.reader, f.isAtEnd, f.endedAt, f.followers = reader, true, time.Now(), map[*feedFollower]struct{}{}
-		reader.TakeCursorChange()
+	for _, entry := range f.entries {
+		if stop != nil && entry.position == *stop && reader.CanStopAt(*stop) {
+			added := &feedFollower{service: s, serial: entry.serial, changes: []feed.CursorChange{reader.TakeCursorChange()}}
+			f.followers[added] = struct{}{}
+			return added
+		}
 	}
-	joined := &feedFollower{service: s, serial: f.getEndSerial()}
-	joined.change = feed.CursorChange{Cursor: f.reader.Cursor(), IsComplete: true}
-	f.followers[joined] = struct{}{}
-	return joined
+	return nil
 }
 
 func (f *sharedFeed) getEndSerial() uint64 { return f.firstSerial + uint64(len(f.pages)) }
 
-func (f *sharedFeed) reset() { f.reader, f.pages, f.byteCount, f.followers = nil, nil, 0, nil }
+func (f *sharedFeed) reset() {
+	f.reader, f.pages, f.byteCount, f.entries, f.followers = nil, nil, 0, nil, nil
+}
 
 // buildPage adds a page unless the log has no further block. After an error the feed has no followers, whose own readers
 // then report it.
@@ -94,31 +127,34 @@ func (f *sharedFeed) buildPage(ctx context.Context, s *blockService) (hasMore bo
 		f.reset()
 		return false
 	}
-	if f.isAtEnd = !hasMore; f.isAtEnd {
-		f.endedAt = time.Now()
+	if f.readAt = time.Now(); len(buffer.blocks) > 0 {
+		built := &sharedPage{change: f.reader.TakeCursorChange()}
+		built.names, built.blockCount = s.getStanding(), buffer.blockCount
+		built.rangeEnds, built.rangeStarts = buffer.rangeEnds, buffer.rangeStarts
+		built.encoding = built.names.appendBinaryBlocks(make([]byte, 0, buffer.usedBytes), buffer.blocks, nil)
+		clear(buffer.blocks)
+		f.pages, f.byteCount = append(f.pages, built), f.byteCount+cap(built.encoding)
+		f.dropPages()
 	}
-	if len(buffer.blocks) == 0 {
-		return hasMore
+	end, isShareable := f.reader.GetPosition()
+	if count := len(f.entries); !hasMore && isShareable && (count == 0 || f.entries[count-1].position != end) {
+		f.entries = append(f.entries, feedEntry{end, f.getEndSerial()})
 	}
-	built := &sharedPage{change: f.reader.TakeCursorChange()}
-	built.names, built.blockCount = s.getStanding(), buffer.blockCount
-	built.rangeEnds, built.rangeStarts = buffer.rangeEnds, buffer.rangeStarts
-	built.encoding = built.names.appendBinaryBlocks(make([]byte, 0, buffer.usedBytes), buffer.blocks, nil)
-	clear(buffer.blocks)
-	f.pages, f.byteCount = append(f.pages, built), f.byteCount+cap(built.encoding)
-	f.dropPages()
 	return hasMore
 }
 
-// dropPages drops the pages that every follower has taken, and the followers that are too slow.
+// dropPages drops old pages that every follower has taken, and the followers that are too slow.
 func (f *sharedFeed) dropPages() {
 	neededSerial := f.getEndSerial()
 	for follower := range f.followers {
 		neededSerial = min(neededSerial, follower.serial)
 	}
-	for f.firstSerial < neededSerial || f.byteCount > maxSharedBytes {
+	for f.firstSerial < neededSerial && len(f.pages) > minSharedPageCount || f.byteCount > maxSharedBytes {
 		f.byteCount -= cap(f.pages[0].encoding)
 		f.pages[0], f.pages, f.firstSerial = nil, f.pages[1:], f.firstSerial+1
+	}
+	for len(f.entries) > 0 && f.entries[0].serial < f.firstSerial {
+		f.entries = f.entries[1:]
 	}
 	for follower := range f.followers {
 		if follower.serial < f.firstSerial {
@@ -133,14 +169,13 @@ func (w *feedFollower) fillPage(ctx context.Context, target *page) (hasMore bool
 	if hasMore && len(pages) == 0 {
 		return false, errOutsideSharedFeed
 	}
-	target.encoding = slices.Grow(target.encoding, target.usedBytes)
 	for _, taken := range pages {
 		for _, start := range taken.rangeStarts {
 			target.rangeStarts = append(target.rangeStarts, target.blockCount+start)
 		}
 		target.rangeEnds, target.blockCount = append(target.rangeEnds, taken.rangeEnds...), target.blockCount+taken.blockCount
-		target.encoding = append(target.encoding, taken.encoding...)
-		w.change.Add(taken.change)
+		target.sharedEncodings = append(target.sharedEncodings, taken.encoding)
+		w.changes = append(w.changes, taken.change)
 	}
 	return hasMore, nil
 }
@@ -161,7 +196,7 @@ func (w *feedFollower) takePages(ctx context.Context, target *page) (pages []*sh
 		next, replica := f.pages[w.serial-f.firstSerial], w.service.Replica
 		blockCount += next.blockCount
 		if next.names.roster != replica.Roster() || len(next.names.convicted) != len(replica.Evidence()) ||
-			blockCount > target.limit || target.usedBytes+len(next.encoding) > target.capacityBytes {
+			blockCount > target.limit || len(pages) > 0 && target.usedBytes+len(next.encoding) > target.capacityBytes {
 			return pages, true
 		}
 		pages, target.usedBytes = append(pages, next), target.usedBytes+len(next.encoding)
@@ -170,8 +205,9 @@ func (w *feedFollower) takePages(ctx context.Context, target *page) (pages []*sh
 
 // TakeCursorChange implements watchSource.
 func (w *feedFollower) TakeCursorChange() feed.CursorChange {
-	change := w.change
-	w.change.Heads, w.change.IsComplete = nil, false
+	change := feed.JoinChanges(w.changes...)
+	w.changes = append(w.changes[:0], feed.CursorChange{Cursor: change.Cursor})
+	w.changes[0].Heads = nil
 	return change
 }
 

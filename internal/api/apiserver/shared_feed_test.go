@@ -99,9 +99,9 @@ func TestFollowerTakesNoPageThatIsDroppedOrPrecedesAConviction(t *testing.T) {
 		_, cursor, err := feed.GetEndCursor(service.view)
 		f.check(err)
 		reader := feed.NewReader(service.view, nil, cursor, feed.Filter{})
-		_, _, err = reader.Read(t.Context(), 1)
+		joined, _, err := service.fillPageAndJoin(t.Context(), reader, service.newPage(1, 0, false))
 		f.check(err)
-		return service.joinSharedFeed(t.Context(), reader)
+		return joined
 	}
 	fill := func(follower *feedFollower) (*page, error) {
 		filled := service.newPage(lacev1.MaxPageSize, 1<<20, false)
@@ -218,5 +218,32 @@ func TestWaitWakesOnlyForItsCreator(t *testing.T) {
 	f.expose(awaited)
 	if !<-result || checkCount.Load() > 3+int64(time.Since(startedAt)/maxStaleSilence) {
 		t.Errorf("the condition was checked %d times beside %d blocks of another creator", checkCount.Load(), otherCount)
+	}
+}
+
+func TestWatchJoinsTheSharedFeedBehindTheEndOfTheLog(t *testing.T) {
+	f := newFixture(t)
+	service := &blockService{f.server.backend}
+	newPage := func() *page { return service.newPage(lacev1.MaxPageSize, 1<<20, false) }
+	late := feed.NewReader(service.view, nil, feed.Cursor{}, feed.Filter{})
+	f.expose(f.chains[1].Extend(3))
+	first, _, err := service.fillPageAndJoin(
+		t.Context(),
+		feed.NewReader(service.view, nil, feed.Cursor{}, feed.Filter{}),
+		newPage(),
+	)
+	f.check(err)
+	f.expose(f.chains[1].Extend(4), f.chains[2].Extend(1))
+	testnetwork.Must(first.fillPage(t.Context(), newPage()))
+
+	own, shared := newPage(), newPage()
+	joined, hasMore, err := service.fillPageAndJoin(t.Context(), late, own)
+	if joined == nil || !hasMore || err != nil || own.blockCount != 3 {
+		t.Fatalf("the reader has read %d blocks with error %v and joined as %v, expected 3", own.blockCount, err, joined)
+	}
+	testnetwork.Must(joined.fillPage(t.Context(), shared))
+	if change := joined.TakeCursorChange(); shared.blockCount != 5 ||
+		!slices.Equal(change.Heads, service.view.Frontier()) {
+		t.Errorf("the follower has %d blocks and cursor %v, expected 5 and the frontier", shared.blockCount, change.Heads)
 	}
 }

@@ -133,18 +133,19 @@ func (w *watch) closeSource() {
 	w.source, w.subscription = nil, nil
 }
 
-// tryJoinSharedFeed replaces a source that has just reached the end of the log, if the feed has the same pages.
-func (w *watch) tryJoinSharedFeed(ctx context.Context) {
+// fillPage replaces the watch's own reader by the shared feed as soon as that has the same pages.
+func (w *watch) fillPage(ctx context.Context, target *page) (hasMore bool, err error) {
 	own, isOwn := w.source.(headerPager)
-	if !isOwn || len(own.repeatedCreators) > 0 || w.request.GetIncludeAttestations() ||
-		proto.Size(w.request.GetFilter()) > 0 {
-		return
+	info, _ := connect.CallInfoForServerContext(ctx)
+	if !isOwn || len(own.repeatedCreators) > 0 || info.Codec != connect.CodecNameProto ||
+		w.request.GetIncludeAttestations() || proto.Size(w.request.GetFilter()) > 0 {
+		return w.source.fillPage(ctx, target)
 	}
-	if info, _ := connect.CallInfoForServerContext(ctx); info.Codec == connect.CodecNameProto {
-		if follower := w.joinSharedFeed(ctx, own.Reader); follower != nil {
-			w.source = follower
-		}
+	follower, hasMore, err := w.fillPageAndJoin(ctx, own.Reader, target)
+	if follower != nil {
+		w.source = follower
 	}
+	return hasMore, err
 }
 
 func (w *watch) acceptsSuffix() bool {
@@ -207,6 +208,9 @@ func (w *watch) sendResponse(
 	}
 	w.cursor.encodeChange(response, *w.change, w.acceptsSuffix())
 	w.sentAt, w.confirmedCount = time.Now(), 0
+	if w.page != nil {
+		admission.GetCall(ctx).SetEncodedFields(w.page.sharedEncodings)
+	}
 	return stream.Send(response)
 }
 
@@ -232,7 +236,8 @@ func (w *watch) fillResponse(
 	response *lacev1.WatchBlocksResponse,
 	capacityBytes int,
 ) (usedBytes int, err error) {
-	keepsBuffers := capacityBytes > backlogReaderBytes
+	_, isFollower := w.source.(*feedFollower)
+	keepsBuffers := capacityBytes > backlogReaderBytes && !isFollower
 	if keepsBuffers {
 		capacityBytes -= backlogReaderBytes
 	}
@@ -246,16 +251,13 @@ func (w *watch) fillResponse(
 	if !hasNews {
 		next := w.newPage(cmp.Or(w.confirmedCount, lacev1.MaxPageSize), capacityBytes, w.request.GetIncludeAttestations())
 		w.page = next
-		w.hasMore, err = w.source.fillPage(ctx, next)
+		w.hasMore, err = w.fillPage(ctx, next)
 		// The pager may have skipped a new member's blocks since the last response.
 		if errors.Is(err, errOutsideSharedFeed) || err == nil && w.creators.addMembers(w.Replica.Roster()) {
 			return 0, w.openSource(ctx)
 		}
 		if err != nil {
 			return 0, err
-		}
-		if !w.hasMore {
-			w.tryJoinSharedFeed(ctx)
 		}
 		if response.Blocks, response.Attestations, err = w.describePage(ctx, next, response); err != nil {
 			return 0, err

@@ -22,7 +22,8 @@ type watchCursor struct {
 // encodeChange gives response the cursor after change. It uses suffixes until they are as long as a whole cursor, so
 // the bytes of a stream follow its blocks, and a client's cursor has at most twice the least size.
 func (c *watchCursor) encodeChange(response *lacev1.WatchBlocksResponse, change feed.CursorChange, acceptsSuffix bool) {
-	c.sent.Add(change)
+	c.sent = feed.JoinChanges(c.sent, change)
+	change.IsReduced = c.sent.IsReduced
 	if acceptsSuffix && !change.IsComplete {
 		if suffix := change.EncodeSuffix(); c.suffixBytes+len(suffix) <= c.wholeBytes {
 			response.CursorSuffix, c.suffixBytes = suffix, c.suffixBytes+len(suffix)

@@ -31,16 +31,27 @@ func (r *Reader) TakeCursorChange() CursorChange {
 	return CursorChange{Cursor: r.buildCursor(heads)}
 }
 
-// Add extends c by the change that follows it. It does not modify the heads of next, nor keep them.
-func (c *CursorChange) Add(next CursorChange) {
-	if next.IsComplete {
-		*c = next
-		c.Heads = slices.Clone(next.Heads)
-		return
+// JoinChanges returns the sum of consecutive changes, of which there is at least one. It may modify the heads of the first.
+func JoinChanges(changes ...CursorChange) CursorChange {
+	first := changes[0]
+	var later []block.ID
+	for _, next := range changes[1:] {
+		if next.IsComplete {
+			first, later = next, later[:0]
+			first.Heads = slices.Clone(next.Heads)
+			continue
+		}
+		// The heads of first may be another reader's, which has reduced them.
+		next.IsReduced = next.IsReduced || first.IsReduced
+		later, next.Heads = append(later, next.Heads...), first.Heads
+		first.Cursor = next.Cursor
 	}
-	heads := advanceHeads(c.Heads, next.Heads)
-	c.Cursor = next.Cursor
-	c.Heads = heads
+	if first.IsComplete {
+		first.Heads = advanceHeads(first.Heads, keepHighestHeads(later))
+	} else {
+		first.Heads = keepHighestHeads(append(later, first.Heads...))
+	}
+	return first
 }
 
 // EncodeSuffix returns what follows the text of the earlier cursor in a text of the later one. IsComplete must be false.

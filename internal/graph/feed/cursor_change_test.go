@@ -31,7 +31,7 @@ func TestSuffixesAndSumsOfChangesGiveTheReadersCursor(t *testing.T) {
 				t.Fatal(err)
 			}
 			change := reader.TakeCursorChange()
-			if sum.Add(change); change.IsComplete {
+			if sum = JoinChanges(sum, change); change.IsComplete {
 				text = change.Encode()
 			} else {
 				text, suffixCount = text+change.EncodeSuffix(), suffixCount+1

@@ -102,6 +102,9 @@ type Reader struct {
 	references *referenceQuery
 	// unselectedBytes counts the ranges that this Read has loaded only to order the selected ones.
 	unselectedBytes int
+	// earliestStop follows every block that the reader has passed. stop is nil, or the argument of SetStop.
+	earliestStop blockstore.GroupPosition
+	stop         *Position
 }
 
 // NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
@@ -113,6 +116,7 @@ func NewReader(view blockstore.View, index *refindex.Index, cursor Cursor, filte
 		r.tracked.Creators = slices.Concat(filter.Creators, forked)
 	}
 	r.progress = newProgress(view, cursor, &r.tracked)
+	_, r.earliestStop = view.GetDigest(nil)
 	if filter.References != nil {
 		r.references = newReferenceQuery(index, cursor)
 	}
@@ -130,18 +134,6 @@ func (r *Reader) buildCursor(heads block.Frontier) Cursor {
 	return cursor
 }
 
-// Position is equal for two readers without a filter that have passed the same blocks, if both have just reached the
-// end of the log.
-type Position struct {
-	group        blockstore.GroupPosition
-	rewriteCount uint64
-}
-
-// GetPosition returns the reader's position in this node's log.
-func (r *Reader) GetPosition() Position {
-	return Position{r.progress.position, r.progress.rewriteCount}
-}
-
 // ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
 func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
 
@@ -150,6 +142,7 @@ func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
 func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
 	if r.view.CountRewrites() != r.progress.rewriteCount {
 		r.ReleaseBuffers() // the scanner's offsets may be outdated
+		_, r.earliestStop = r.view.GetDigest(nil)
 	}
 	if err := r.progress.resume(); err != nil {
 		return nil, false, err
@@ -235,6 +228,9 @@ func (r *Reader) loadGroup() error {
 		return err
 	}
 	r.progress.passGroupsBefore(r.scanner.GetPosition())
+	if r.stop != nil && r.scanner.GetPosition() >= r.stop.group {
+		return io.EOF
+	}
 	readNext := r.scanner.Next
 	if len(r.tracked.Creators) > 0 {
 		readNext = r.scanner.NextWhole
@@ -246,6 +242,7 @@ func (r *Reader) loadGroup() error {
 		}
 	}
 	if err == nil {
+		r.earliestStop = max(r.earliestStop, r.progress.position+1)
 		r.queue, err = blockorder.OrderGroup(r.view, group, r.tracked.selectsCreator)
 	}
 	return err
