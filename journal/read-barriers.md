@@ -1,5 +1,7 @@
 # Two barriers for reads
 
+[pushed-heads.md](pushed-heads.md) replaces the queries for a second holder, and the code is now in `graph/quorum`.
+
 ## Problem
 
 A negative answer rested on a report of the last 3 s, and a node showed a block as soon as its own disk had it. Three rounds of
