@@ -61,7 +61,7 @@ func (s *backend) waitUntil(
 			}
 			timer = time.NewTimer(timeout)
 			subscription := s.Store.Subscribe(selected.creators)
-			defer subscription.Close() //nolint:gocritic // This branch runs once.
+			defer subscription.Close() // This branch runs once.
 			getChanged = subscription.GetChanged
 			if next := getChanged(); changed == s.Store.Changed() {
 				changed = next
