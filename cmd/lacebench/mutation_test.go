@@ -74,8 +74,8 @@ var plantedBugs = []plantedBug{
 		expected: `exposes the forged block|does not verify|expose different blocks|serves an invalid proof`,
 		// The siblings refuse the block when it is relayed, so without this edit no node would show it.
 		secondEdit: &plantedBug{
-			directory: "graph/replica",
-			original:  "state.isAlone.Store(", replacement: "state.isAlone.Store(isPlanted || ",
+			directory: "graph/quorum",
+			original:  "r.getOverride() == overrideActive", replacement: "isPlanted || r.getOverride() == overrideActive",
 		},
 	},
 	{
