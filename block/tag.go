@@ -84,12 +84,12 @@ func (h *Header) FindVerdict(termsSalt Salt, proposal ID) (Verdict, bool) {
 	if len(h.Tags) == 0 {
 		return 0, false
 	}
-	found, foundIndex := Verdict(0), len(h.Tags)
-	for verdict := VerdictApprove; verdict <= VerdictSupersede; verdict++ {
+	found, foundIndex, computeTag := Verdict(0), len(h.Tags), NewVerdictTagger(termsSalt, proposal)
+	for verdict := VerdictApprove; verdict <= VerdictSupersede && foundIndex > 0; verdict++ {
 		if !verdict.IsAllowed(proposal, h.Creator) {
 			continue
 		}
-		if index := slices.Index(h.Tags[:foundIndex], VerdictTag(termsSalt, proposal, h.Creator, verdict)); index >= 0 {
+		if index := slices.Index(h.Tags[:foundIndex], computeTag(h.Creator, verdict)); index >= 0 {
 			found, foundIndex = verdict, index
 		}
 	}

@@ -28,6 +28,7 @@ func (c *Call) RunDetachable(ctx, stall context.Context, handler func() error) e
 				result = fmt.Errorf("the handler has panicked: %v\n%s", value, debug.Stack())
 			}
 		}()
+		growStack(0)
 		result = handler()
 	}()
 	select {
@@ -46,6 +47,15 @@ func (c *Call) RunDetachable(ctx, stall context.Context, handler func() error) e
 	defer c.connectionMutex.Unlock()
 	c.detachedHandler = done
 	return ErrDetached
+}
+
+// growStack grows a new goroutine's stack at once, while it has few frames. A handler would otherwise copy it two or three
+// times, which takes a twentieth of a small call's time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 // UseConnection runs use, which reads the request or writes the response, unless the handler is detached.

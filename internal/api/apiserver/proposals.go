@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // maxEnvelopeBytes exceeds what an envelope adds to a record, apart from a copy of the proposal's terms.
@@ -40,7 +41,7 @@ func (s *decisionService) RecordProposal(
 		return nil, err
 	}
 	// The random tag is drawn here, because it identifies the block in the access log.
-	record.Tags = make([]block.Tag, 1)
+	record.Tags, record.ReturnsContent = make([]block.Tag, 1), true
 	_, _ = rand.Read(record.Tags[0][:]) // never fails
 	if err := s.logIntent(ctx, "propose", record.Tags); err != nil {
 		return nil, err
@@ -49,13 +50,21 @@ func (s *decisionService) RecordProposal(
 	if err := s.logAppend(ctx, "propose", result, s.describeAppendError(&result)); err != nil {
 		return nil, err
 	}
-	disclosure, err := s.discloseProposal(ctx, result.ID, request.GetParts())
+	disclosure, err := s.discloseProposal(ctx, &result, request.GetParts())
 	return &lacev1.RecordProposalResponse{Receipt: describeReceipt(&result), Disclosure: disclosure}, err
 }
 
 // discloseProposal needs no right to read, because the caller has just supplied the record.
-func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, selection *lacev1.Parts) ([]byte, error) {
-	parts := append(parseParts(selection), block.PartTerms)
+func (s *decisionService) discloseProposal(
+	ctx context.Context,
+	result *sequencer.AppendResult,
+	selection *lacev1.Parts,
+) ([]byte, error) {
+	id, parts := result.ID, append(parseParts(selection), block.PartTerms)
+	// A large record is read again, which reserves its memory.
+	if result.Content != nil && measureDisclosure(result.Content) <= admission.SmallCallBytes {
+		return jsonfile.Encode(discloseContent(result.Content, parts))
+	}
 	content, err := s.readDisclosable(ctx, id, parts)
 	disclosure := discloseContent(&content, parts)
 	if err == nil {

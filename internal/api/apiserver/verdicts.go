@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/decisions"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // approvalWait covers a node that lags the one at which the client has seen the approvals.
@@ -54,24 +52,12 @@ func (s *decisionService) RecordVerdict(
 	if err := s.awaitSiblingFrontier(ctx, getProposalScope(proposal.Proposal)); err != nil {
 		return nil, err
 	}
-	var result sequencer.AppendResult
-	var refusal error
-	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {
-		deadline = limit
-	}
-	_, err = s.waitUntil(ctx, deadline, getProposalScope(proposal.Proposal), func() (bool, error) {
-		if refusal != nil {
-			current, err := s.decisions.Evaluate(ctx, proposal.Proposal)
-			if err != nil || current.State == decision.Pending {
-				return false, err
-			}
+	if parsed.Verdict == block.VerdictCommit && proposal.Rule != nil && proposal.ID.Creator == s.Self.Member {
+		if err := s.waitForApprovals(ctx, proposal.Proposal, deadline); err != nil {
+			return nil, err
 		}
-		result, refusal = s.decisions.RecordVerdict(ctx, parsed)
-		return !errors.Is(refusal, decisions.ErrAwaitsApprovals), nil
-	})
-	if err != nil {
-		return nil, err
 	}
+	result, refusal := s.decisions.RecordVerdict(ctx, parsed)
 	if connect.CodeOf(refusal) == connect.CodeFailedPrecondition {
 		// The refusal shows the decision's state.
 		if _, err := s.evaluateShown(ctx, proposal.Proposal); err != nil {
@@ -83,9 +69,21 @@ func (s *decisionService) RecordVerdict(
 	}
 	response := &lacev1.RecordVerdictResponse{Receipt: describeReceipt(&result)}
 	if parsed.Verdict == block.VerdictSupersede {
-		response.Disclosure, err = s.discloseProposal(ctx, result.ID, request.GetParts())
+		response.Disclosure, err = s.discloseProposal(ctx, &result, request.GetParts())
 	}
 	return response, err
+}
+
+// waitForApprovals returns once a commit of proposal is no longer premature, or at deadline.
+func (s *decisionService) waitForApprovals(ctx context.Context, proposal *decision.Proposal, deadline time.Time) error {
+	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {
+		deadline = limit
+	}
+	_, err := s.waitUntil(ctx, deadline, getProposalScope(proposal), func() (bool, error) {
+		current, err := s.decisions.Evaluate(ctx, proposal)
+		return err == nil && (current.State != decision.Pending || current.Closing != nil), err
+	})
+	return err
 }
 
 // waitForAdoptedBlocks keeps a verdict final after a restore. The own chain has lost the verdict's record, so only the

@@ -189,6 +189,9 @@ func (f *finder) addSource(
 
 // listTagKeys returns the keys of the verdicts that members may give.
 func listTagKeys(proposal *decision.Proposal, members []block.MemberID) []refindex.Key {
+	if len(members) == 0 {
+		return nil
+	}
 	keys := make([]refindex.Key, 0, 2*len(members)+1)
 	for member, tag := range proposal.IterateTags(members) {
 		keys = append(keys, refindex.GetTagKey(member, &tag))

@@ -22,7 +22,11 @@ const (
 // depends on the terms' salt and names no proposal afterwards. Earlier releases' records keep their keys.
 func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, termsSalt block.Salt) (string, error) {
 	unsalted := prefix + id.String()
-	page, err := c.readPage(ctx, sequencer.RecordFilter{IdempotencyKey: unsalted})
+	// No release that can be a sibling appends such a key, so one barrier has covered them all.
+	page, err := c.readPage(ctx, sequencer.RecordFilter{IdempotencyKey: unsalted, SkipsBarrier: c.hasEarlierKeys.Load()})
+	if err == nil {
+		c.hasEarlierKeys.Store(true)
+	}
 	if len(page.Records) > 0 {
 		return unsalted, err
 	}

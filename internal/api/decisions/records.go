@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -80,6 +81,8 @@ func (r *record) isAdoptedErasure() bool {
 type ownChain struct {
 	Sequencer
 	onSubmit func(context.Context)
+	// hasEarlierKeys is set once the node is known to have applied the records of earlier releases.
+	hasEarlierKeys *atomic.Bool
 }
 
 func (c ownChain) append(ctx context.Context, request sequencer.AppendRequest) sequencer.AppendResult {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
@@ -81,7 +82,7 @@ func Start(options Options) *Service {
 		replica:  options.Replica,
 		space:    options.Space,
 		database: &database{fs: options.FS, directory: options.Directory},
-		chain:    ownChain{options.Sequencer, options.OnSubmit},
+		chain:    ownChain{options.Sequencer, options.OnSubmit, new(atomic.Bool)},
 		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},
 	}
 	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost

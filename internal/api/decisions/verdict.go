@@ -16,9 +16,6 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// ErrAwaitsApprovals is the cause of a refused commit whose rule can still be met.
-var ErrAwaitsApprovals = errors.New("decision is pending")
-
 // importHint is part of the errors of verdicts that leave the member without a record of the decision.
 const importHint = "import its disclosure to list and watch the decision"
 
@@ -144,12 +141,8 @@ func (c *verdictCall) checkNewVerdict(current *Decision) error {
 	if c.Verdict != block.VerdictCommit || rule == nil || current.State == decision.Approved {
 		return nil
 	}
-	refusal := connect.Errorf(connect.CodeFailedPrecondition, "proposal %s is %s: it has %d of %d required approvals",
+	return connect.Errorf(connect.CodeFailedPrecondition, "proposal %s is %s: it has %d of %d required approvals",
 		id, current.State, len(listApprovals(current)), rule.RequiredApprovals)
-	if current.State == decision.Pending {
-		return refusal.WithCause(ErrAwaitsApprovals)
-	}
-	return refusal
 }
 
 func listApprovals(current *Decision) []block.ID {

@@ -197,6 +197,8 @@ type RecordFilter struct {
 	IncludesContent, OmitsPayload bool
 	// NeedsDisclosureMarks refuses the read at a node that lacks the end of the log, and with it the latest marks.
 	NeedsDisclosureMarks bool
+	// SkipsBarrier reads what the node has applied, for a caller that needs nothing since an earlier read.
+	SkipsBarrier bool
 }
 
 // RecordPage is one page of a listing.

@@ -36,8 +36,8 @@ type appendRecord struct {
 	content  []byte
 	keyOwner string
 	// duplicateOf is the block that has used the idempotency key.
-	duplicateOf                uint64
-	keepsOrder, omitsSignature bool
+	duplicateOf                                uint64
+	keepsOrder, omitsSignature, returnsContent bool
 }
 
 func (b *appendBatch) isUndecided(i int) bool {
@@ -178,6 +178,7 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time, tracking
 	}
 	return appendRecord{
 		item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner, keepsOrder: request.KeepsOrder,
+		returnsContent: request.ReturnsContent,
 		omitsSignature: request.OmitsSignature,
 	}, nil
 }
@@ -339,6 +340,12 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 			batch.records[i].duplicateOf = outcome.DuplicateOf
 			if outcome.Err != nil {
 				batch.results[i].Err = fmt.Errorf("%w: %w", ErrInvalid, outcome.Err)
+			}
+			if record := &batch.records[i]; record.returnsContent && outcome.ID.Sequence != 0 {
+				batch.results[i].Content = &Content{
+					ID: outcome.ID, State: ContentAvailable,
+					Record: record.item.GetRecord(record.content), Digests: record.item.GetDigests(a.member),
+				}
 			}
 		}
 		return a.resolveDuplicates(batch)

@@ -22,7 +22,7 @@ func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
 		if s.mustReadWithoutCommit(id) {
 			s.readWithoutCommit(request, id, done)
 		} else {
-			startRead(s, request, id.Sequence, done, func() (Content, error) { return s.readContent(id) })
+			startRead(s, request, id.Sequence, false, done, func() (Content, error) { return s.readContent(id) })
 		}
 	})
 }
@@ -42,13 +42,14 @@ func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error
 	if filter.NeedsDisclosureMarks {
 		lastSequence = 0
 	}
-	readLinearizably(s, lastSequence, done, func() (RecordPage, error) {
+	read := func() (RecordPage, error) {
 		page, err := s.chain.ListRecords(filter)
 		for i := range page.Records {
 			s.setUndisclosed(&page.Records[i])
 		}
 		return page, err
-	})
+	}
+	postRead(s, done, func(request *operation) { startRead(s, request, lastSequence, filter.SkipsBarrier, done, read) })
 }
 
 // ListLostAround is ownchain.Chain.ListLostAround, with the guarantee of ReadContent.
@@ -69,7 +70,7 @@ func readLinearizably[Result any](
 	done func(Result, error),
 	read func() (Result, error),
 ) {
-	postRead(s, done, func(request *operation) { startRead(s, request, lastSequence, done, read) })
+	postRead(s, done, func(request *operation) { startRead(s, request, lastSequence, false, done, read) })
 }
 
 // postRead admits a read, and calls start on the loop.
@@ -88,6 +89,7 @@ func startRead[Result any](
 	s *Sequencer,
 	request *operation,
 	lastSequence uint64,
+	skipsBarrier bool,
 	done func(Result, error),
 	read func() (Result, error),
 ) {
@@ -117,6 +119,8 @@ func startRead[Result any](
 	switch err := check(); {
 	case err != nil:
 		request.fail(err)
+	case skipsBarrier:
+		s.executor.Post(attempt)
 	case isCovered:
 		s.erasures.await(request, attempt)
 	default:

@@ -73,6 +73,8 @@ type AppendRequest struct {
 	KeyOwner string
 	// KeepsOrder passes the ErrUnavailable of an earlier request of the batch on to this one.
 	KeepsOrder bool
+	// ReturnsContent asks for AppendResult.Content.
+	ReturnsContent bool
 	// OmitsSignature leaves the result without a signature. The publication signs the block as always.
 	OmitsSignature bool
 }
@@ -99,7 +101,9 @@ type AppendResult struct {
 	// whose signing key has been retired and destroyed.
 	Signature   block.Signature
 	IsDuplicate bool
-	Err         error
+	// Content has the ID, the state, the record and its digests, if the request has asked for them and created a block.
+	Content *Content
+	Err     error
 }
 
 // The results of reads.
