@@ -26,7 +26,7 @@ sibling's heads with its own. The store keeps its chains in the order of their l
 - **A round is a snapshot.** A lagging node never has all its current heads confirmed at one time. A round also ends when later pushes
   confirm it, since the answer can sit behind seconds of ranges. Without a waiter there is one per second, because the siblings read a
   lagging node's heads from disk.
-- **Packets.** A push joins the next tick's frame if the third node has already pushed the same heads. Otherwise it has its own
+- **Packets.** A push joins the next tick's frame if the receiver has had no waiter for 2 s, or the third node has already pushed the same heads. Otherwise it has its own
   packet, since waiting for the frame costs most of a tick.
 - **Tips** come from confirmed heads, with no message. **References** still ask one sibling once: a revocation that a client has seen must
   refuse them, which only a round trip after the request can show. Their repeats now wait for pushes.
@@ -63,6 +63,17 @@ A query is answered after the asking node's fsync. A push can precede it, and be
 
 With idle cores and no distance between siblings there was little to gain. The gain on VMs was not measured by itself; the
 prototype's was from 246 / 386 to 223 / 349 ms at the last organization.
+
+With 300 members, 2 ms between siblings and a frontier watch at each node, two runs each:
+
+| Variant | Durable to readable at the last node, mean ms | Segments per second | The same ms with 22% of a core |
+|---|---|---|---|
+| A packet to each sibling that lacks the heads | 3.3; 3.0 | 9,594; 9,549 | 65; 75 |
+| **Rejected:** only to the next node index, unless the third is late (`experiments/pushed-heads/ring.patch`) | 5.8; 6.5 | 9,183; 9,183 | 84; 76 |
+| A saturated node reads its siblings after each fsync | | | 56; 60 |
+| **Rejected:** also no yield to other work before a small response | | | 63; 56 |
+
+The ring saved about 5 ms of CPU time per second and cost 3 ms at the last node, which then waits for one particular sibling.
 
 ## Wrong guess
 

@@ -114,7 +114,9 @@ func (q *peerQueries) denyUnconfirmed(ids []block.ID, areDurable []bool) {
 			held = append(held, id)
 		}
 	}
-	unconfirmed := q.holders.SelectWithoutSecondHolder(held)
+	// A peer is no waiter: it could otherwise make the siblings send packets and read their disks.
+	unconfirmed := q.holders.selectUnconfirmed(held)
+	q.holders.requestBlocks(unconfirmed)
 	for index, id := range ids {
 		areDurable[index] = areDurable[index] && !slices.Contains(unconfirmed, id)
 	}

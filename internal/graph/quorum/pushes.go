@@ -23,6 +23,8 @@ type pushState struct {
 	sentVersion   blockstore.Version
 	sentAt        time.Time
 	receivedCount uint64
+	// hasWaiters is that of the last one received.
+	hasWaiters bool
 }
 
 // report is what one link has said about one creator.
@@ -42,7 +44,7 @@ type report struct {
 func (h *holders) pushHeads(isFrameDue bool) {
 	h.update()
 	for _, sibling := range h.links.siblings {
-		if !isFrameDue || h.isPushUrgent(sibling) {
+		if !isFrameDue || sibling.pushes.hasWaiters && h.isPushUrgent(sibling) {
 			h.queueHeads(sibling)
 			sibling.Flush()
 		}
@@ -78,7 +80,7 @@ func (h *holders) queueHeads(recipient *Link) {
 		return
 	}
 	state.sentVersion, state.sentAt = version, now
-	message := wire.DurableHeads{Heads: heads}
+	message := wire.DurableHeads{Heads: heads, HasWaiters: isRecentDemand(h.demandedAt.Load(), now)}
 	for _, creator := range h.durable.ListForked() {
 		if slices.ContainsFunc(heads, func(head block.ID) bool { return head.Creator == creator }) {
 			message.Forked = append(message.Forked, creator)
@@ -94,6 +96,7 @@ func (h *holders) handleHeads(sender *Link, message *wire.DurableHeads) error {
 	}
 	h.dropOutdatedEvidence()
 	sender.pushes.receivedCount++
+	sender.pushes.hasWaiters = message.HasWaiters
 	h.mutex.Lock()
 	for _, id := range message.Forked {
 		creator := h.getCreatorLocked(id)

@@ -230,3 +230,27 @@ func TestTipsHaveASecondHolderEvenAfterAnOverride(t *testing.T) {
 		t.Errorf("the tips are %v, expected %v", tips, expected)
 	}
 }
+
+func TestPushesJoinTheFramesOfTicksUnlessASiblingHasWaiters(t *testing.T) {
+	m := newMesh(t, 4, 1)
+	countSeparatePushes := func(hasWaiters bool) (count int) {
+		for step := range 400 {
+			if m.publish(step%4, 1); step == 100 {
+				m.tap = func(_, to network.Peer, frame []byte) {
+					message, rest, _ := wire.Decode(frame, protocol.Current)
+					if _, isPush := message.(*wire.DurableHeads); isPush && len(rest) == 0 && to == m.nodes[0].peer {
+						count++
+					}
+				}
+			}
+			if m.RunFor(5 * time.Millisecond); hasWaiters {
+				getSharedFrontier(m.nodes[0])
+			}
+		}
+		m.tap = nil
+		return count
+	}
+	if without, with := countSeparatePushes(false), countSeparatePushes(true); without > 0 || with == 0 {
+		t.Errorf("%d pushes have a frame of their own without waiters and %d with, expected none and some", without, with)
+	}
+}

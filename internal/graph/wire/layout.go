@@ -318,6 +318,7 @@ func (m *HolderAnswer) code(c *codec) {
 func (m *DurableHeads) code(c *codec) {
 	binenc.CodeList(&c.Codec, &m.Heads, MaxMemberCount, c.codeID)
 	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
+	c.CodeBool(&m.HasWaiters)
 }
 
 func (m *FrontierQuery) code(c *codec) {

@@ -249,6 +249,8 @@ type DurableHeads struct {
 	Heads []block.ID
 	// Forked lists those of them that have further branches.
 	Forked []block.MemberID
+	// HasWaiters asks the receiver not to keep its own heads for its next frame.
+	HasWaiters bool
 }
 
 // FrontierQuery asks a sibling for a FrontierAnswer. Both follow the offers of all documents that their sender holds,
