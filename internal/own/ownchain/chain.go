@@ -157,12 +157,18 @@ func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
 	if err != nil {
 		return err
 	}
-	c.keys = keyTable{file: keys.File, storedCount: c.keyCount, census: *c.getKeyCensus(), writtenEnd: 1}
+	c.keys = keyTable{
+		file:        keys.File,
+		layout:      c.keyLayout,
+		storedCount: c.keyCount,
+		census:      *c.getKeyCensus(),
+		writtenEnd:  1,
+	}
 	c.keys.growFilters()
 	if c.appliedIndex == 0 {
 		return nil
 	}
-	c.keys.writtenEnd = getWrittenSlotEnd(c.keyCount)
+	c.keys.writtenEnd = c.keyLayout.getWrittenSlotEnd(c.keyCount)
 	for _, index := range c.listIndexes() {
 		// The last slot reveals a truncation now, and not in the middle of a request.
 		err = errors.Join(err, index.CheckStamp(c.appliedIndex, c.log.Last().Index), index.Verify(index.end-1, index.end))
@@ -194,7 +200,7 @@ func (c *Chain) listIndexes() []checkpointedIndex {
 		{c.log.Index().File, stored.appliedIndex + 1},
 		{c.blocks.File, stored.head.Sequence + 1},
 		{c.summaries.File, stored.head.Sequence/summaryBlocks + 1},
-		{c.keys.file, getWrittenSlotEnd(stored.keyCount)},
+		{c.keys.file, stored.keyLayout.getWrittenSlotEnd(stored.keyCount)},
 	}
 }
 

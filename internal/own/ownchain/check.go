@@ -118,7 +118,7 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 		}
 		if err == nil {
 			err = errors.Join(
-				chain.keys.census.verify(chain.keys.file, keyPageSlots, getKeySlotEnd(checkpoint.keyCount)),
+				chain.keys.census.verify(chain.keys.file, keyPageSlots, checkpoint.keyLayout.getSlotEnd(checkpoint.keyCount)),
 				chain.getErasureCensus().verify(1, checkpoint.head.Sequence),
 			)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -19,8 +20,9 @@ const (
 	checkpointFileName = "checkpoint"
 	// checkpointSeedName seeds the checksum, and so tells the format.
 	checkpointSeedName = checkpointFileName + "/5"
-	// archiveSeedName replaces it if the checkpoint starts with that of the archive, which needs a finalized upgrade.
-	archiveSeedName = checkpointSeedName + "/archive"
+	// extendedSeedName replaces it if the checkpoint starts with that of the archive and the keyLayout. Either needs a
+	// finalized upgrade.
+	extendedSeedName = checkpointFileName + "/6"
 
 	// A checkpoint is due after this many changed slots or bytes of log. They
 	// bound the memory of the indexes and the replay at start-up.
@@ -46,6 +48,7 @@ type state struct {
 	appliedChecksum    uint32
 	head               block.ID
 	keyCount           uint64
+	keyLayout          keyLayout
 	unresolvedSequence uint64
 	signingKeys        []SigningKey
 	archiveCheckpoint  string
@@ -71,8 +74,9 @@ func (s *state) getKeyCensus() *keyCensus { return &keyCensus{s.head.Sequence, s
 
 func (s *state) encode(options *Options) []byte {
 	data, seedName := []byte(nil), checkpointSeedName
-	if s.archiveCheckpoint != "" {
-		data, seedName = binenc.AppendPrefixed(data, s.archiveCheckpoint), archiveSeedName
+	if s.archiveCheckpoint != "" || s.keyLayout != 0 {
+		data = binary.BigEndian.AppendUint64(binenc.AppendPrefixed(data, s.archiveCheckpoint), uint64(s.keyLayout))
+		seedName = extendedSeedName
 	}
 	data = s.head.AppendEncoding(data)
 	for _, field := range []uint64{
@@ -108,8 +112,9 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	fields := data[:len(data)-checksumBytes]
 	reader := binenc.NewReader(fields)
 	switch binary.BigEndian.Uint64(data[len(fields):]) {
-	case uint64(checksum.ComputeSeeded(options.getSeed(archiveSeedName), fields)):
+	case uint64(checksum.ComputeSeeded(options.getSeed(extendedSeedName), fields)):
 		stored.archiveCheckpoint = string(reader.ReadPrefixed("archive checkpoint", maxArchiveCheckpointBytes))
+		stored.keyLayout = keyLayout(reader.ReadUint64("key layout"))
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), fields)):
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName+"/4"), fields)),
 		uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
@@ -179,7 +184,10 @@ type Checkpoint struct {
 
 // BeginCheckpoint captures the current state. Only one checkpoint is active at a time.
 func (c *Chain) BeginCheckpoint() *Checkpoint {
-	c.keyCount = c.keys.getCount()
+	if _, finalized := c.log.GetFinalized(); c.keyLayout == 0 && finalized >= protocol.V5 {
+		c.keyLayout = selectKeyLayout(c.keys.writtenEnd)
+	}
+	c.keyCount, c.keys.layout = c.keys.getCount(), c.keyLayout
 	c.log.Protect(c.appliedOffset)
 	stamp, captured := c.appliedIndex, c.state
 	captured.missingContent = c.missingContent.clone()

@@ -27,8 +27,8 @@ func (t *keyTable) beginFlush(stamp, lastSequence uint64) *keyFlush {
 		stamp:        stamp,
 		firstOrdinal: t.storedCount,
 		fillFirst:    t.writtenEnd,
-		fillEnd:      getWrittenSlotEnd(t.getCount()),
-		census:       keyCensus{lastSequence, make([]byte, getKeySlotEnd(t.getCount())/keyPageSlots)},
+		fillEnd:      t.layout.getWrittenSlotEnd(t.getCount()),
+		census:       keyCensus{lastSequence, make([]byte, t.layout.getSlotEnd(t.getCount())/keyPageSlots)},
 	}
 	t.writtenEnd = flush.fillEnd
 	return flush
@@ -48,7 +48,7 @@ func (f *keyFlush) run() error {
 		return err
 	}
 	digests, ordinal := f.table.flushing.digests, f.firstOrdinal
-	for generation := firstKeyGeneration; len(digests) > 0; generation = generation.getNext() {
+	for generation := f.table.layout.getFirst(); len(digests) > 0; generation = generation.getNext() {
 		endOrdinal := max(generation.getNext().firstOrdinal, ordinal)
 		count := min(endOrdinal-ordinal, uint64(len(digests)))
 		if err := f.insertKeys(generation, digests[:count]); err != nil {

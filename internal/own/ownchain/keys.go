@@ -28,11 +28,12 @@ func encodeKeySlot(slot []byte, digest KeyDigest, sequence uint64) []byte {
 }
 
 // keyTable maps idempotency keys to sequences. It is a series of linear-probing
-// hash tables in one file. Each takes keys until it is half full and is
-// never rehashed, and the next is four times as large. With the filters, a new
-// key among 100 million costs three small reads.
+// hash tables in one file. Each takes its share of keys and is never rehashed. With the filters, a new
+// key among 100 million costs five small reads.
 type keyTable struct {
 	file *slotfile.File
+	// layout changes only before a flush, and only for tables that are not written yet.
+	layout keyLayout
 	// storedCount keys are in the file. The others are in flushing, then in added.
 	storedCount uint64
 	census      keyCensus
@@ -50,38 +51,6 @@ type keyTable struct {
 type keyBatch struct {
 	digests   []KeyDigest
 	sequences map[KeyDigest]uint64
-}
-
-// keyGeneration is one hash table of the series. Its slotCount is a power of 2.
-type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
-
-// firstKeyGeneration is small so that a short chain has a small file.
-var firstKeyGeneration = keyGeneration{firstSlot: keyPageSlots, slotCount: 512}
-
-func (g keyGeneration) getNext() keyGeneration {
-	return keyGeneration{g.firstSlot + g.slotCount, max(4*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
-}
-
-// getKeySlotEnd returns the slot after the hash tables that keyCount keys use.
-func getKeySlotEnd(keyCount uint64) uint64 {
-	generation := firstKeyGeneration
-	for generation.firstOrdinal < keyCount {
-		generation = generation.getNext()
-	}
-	return generation.firstSlot
-}
-
-// getWrittenSlotEnd returns the slot after those that the file has with keyCount keys. The unused slots of the next
-// hash table are written while the last quarter of the keys of the current one arrive, so that no single checkpoint
-// has to write gigabytes.
-func getWrittenSlotEnd(keyCount uint64) uint64 {
-	generation := firstKeyGeneration
-	for generation.getNext().firstOrdinal < keyCount {
-		generation = generation.getNext()
-	}
-	next, quarterCount := generation.getNext(), generation.slotCount/8
-	arrivedCount := quarterCount - min(next.firstOrdinal-keyCount, quarterCount)
-	return next.firstSlot + arrivedCount*(next.slotCount/quarterCount)
 }
 
 // getRun returns the first slot of the run that a probe for digest reads at distance.
@@ -106,7 +75,7 @@ func computeFilter(slots []byte) uint32 {
 
 // growFilters covers the hash tables in use. No flush may be running.
 func (t *keyTable) growFilters() {
-	if count := int(min(getKeySlotEnd(t.getCount()), maxFilteredSlots) / probeSlots); count > len(t.filters) {
+	if count := int(min(t.layout.getSlotEnd(t.getCount()), maxFilteredSlots) / probeSlots); count > len(t.filters) {
 		previous := t.filters
 		t.filters = make([]atomic.Uint32, count)
 		for i := range previous {
@@ -144,7 +113,7 @@ func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (u
 	if afterSequence >= t.census.lastSequence {
 		return 0, nil
 	}
-	for generation := firstKeyGeneration; generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
+	for generation := t.layout.getFirst(); generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
 		filter, bits := t.getFilter(generation.getRun(digest, 0)), getFilterBits(digest)
 		if filter != nil && filter.Load() != 0 && filter.Load()&bits != bits {
 			continue

@@ -90,7 +90,7 @@ func (s *Scrub) PrepareStep() func() error {
 			s.IsComplete = true
 			return nil
 		}
-		keyEnd, summaryEnd := getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
+		keyEnd, summaryEnd := limit.keyLayout.getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
 		firstKeySlot, firstSummarySlot := s.advanceCursor(&s.keySlot, keyEnd), s.advanceCursor(&s.summarySlot, summaryEnd)
 		err := errors.Join(
 			limit.getKeyCensus().verify(s.chain.keys.file, firstKeySlot-firstKeySlot%keyPageSlots, s.keySlot),
