@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ const (
 	maxYieldBackoff   = 8
 	backoffDecayTicks = uint64(10 * time.Minute / TickInterval)
 )
+
+// ErrAbdicated is the reason for which a leader with congested links closes them.
+var ErrAbdicated = errors.New("the leader steps down")
 
 const slowPathsReason = "its siblings have a faster path to each other"
 
@@ -198,7 +202,7 @@ func (n *Node) abdicate(reason string) {
 	n.consensus.raiseTerm(n.siblings[0], n.consensus.term+1)
 	for _, peer := range n.siblings {
 		if peer.link != nil {
-			n.closeLink(peer, errors.New("the leader steps down, because "+reason))
+			n.closeLink(peer, fmt.Errorf("%w, because %s", ErrAbdicated, reason))
 		}
 	}
 }

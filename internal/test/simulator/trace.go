@@ -36,7 +36,7 @@ func (s *Simulation) inspectFrame(from, to network.Peer, frame []byte) {
 }
 
 // recordClose fails the run if an honest node closes a link to another for any
-// reason but its own disk, a revocation or a replaced process.
+// reason but its own disk, a revocation, a replaced process or its abdication.
 func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	closer, peer := s.nodes[local], s.nodes[remote]
 	s.logf("%v closes its link to %v: %v", closer, peer, reason)
@@ -45,6 +45,9 @@ func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	}
 	if errors.Is(reason, cluster.ErrSuperseded) || cluster.IsRestartRequest(reason) {
 		return // The link of a process outlives its power loss. checkSuperseded covers a process that runs.
+	}
+	if errors.Is(reason, cluster.ErrAbdicated) {
+		return
 	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {
 		s.failf("%v has rejected the honest node %v: %v", closer, peer, reason)
