@@ -34,8 +34,9 @@ type link struct {
 	cancel   context.CancelCauseFunc
 	finished chan struct{} // closed after HandleClose
 
-	sender    sender
-	keepalive keepalive
+	sender     sender
+	keepalive  keepalive
+	congestion congestionControl // used only by the transport's timer
 
 	receiver receiver
 }
@@ -63,6 +64,7 @@ func newLink(h *handshake) *link {
 	l.receiver.hasSpace = make(chan struct{}, 1)
 	l.receiver.decoder.reader = h.tls
 	l.sender.wakeup = make(chan struct{}, 1)
+	l.congestion = newCongestionControl(h.socket)
 	l.keepalive.addSample(h.roundTrip)
 	return l
 }

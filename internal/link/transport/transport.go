@@ -137,6 +137,7 @@ type Transport struct {
 	generationFile generationFile
 
 	siblingDialer, peerDialer dialer.Dialer
+	congestionWarning         sync.Once
 	pendingDials              sync.Map // set of pendingDial
 	// isReplaced suspends the dials to other organizations, each of which would displace a link of the other process.
 	isReplaced atomic.Bool
@@ -332,6 +333,7 @@ func (t *Transport) runTimer() {
 			if err := l.checkLiveness(); err != nil {
 				l.Close(err)
 			} else if tick%ticksPerKeepalive == 0 {
+				t.updateCongestionControl(l)
 				l.sendKeepalive()
 			}
 		}
