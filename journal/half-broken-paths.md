@@ -54,6 +54,7 @@ With jumbo frames dropped between the leader and one follower, the erased conten
   closes its links and abstains from the election. Waiting for both followers' answers failed too: one probe took 7 s.
 - **The client behind a jumbo black hole.** Its TLS handshake has no packet that large, and it cannot ask for padding. It now reduces
   its segments once every node has timed out twice.
+- **One outage** stayed in the percentile for 6 s, and so moved a leader that had survived it. One of the last seven probes must now be slow too.
 - **The return to a slow node** cost the full hedge delay each time, which gave a p99 of 0.2 to 0.4 s.
 
 ## A leader that is slow because it leads

@@ -113,7 +113,7 @@ func (c *consensus) findFastestFollower() *sibling {
 
 // describeSlowness says why successor would lead much better than this node, which is ready, or returns "".
 func (b *balancer) describeSlowness(ownDelay time.Duration, successor *sibling) string {
-	report, quorumDelay := &successor.follower.report, b.consensus.siblings.getQuorumDelay()
+	report, quorumDelay := &successor.follower.report, b.consensus.siblings.getQuorumPath().delay
 	isMachineSlow := b.cost.isMachineSlow(ownDelay, report.ProcessingDelay)
 	switch {
 	case b.compareReach(successor) < 0:
@@ -169,7 +169,7 @@ func (b *balancer) tick() {
 	if successor != nil {
 		reason = b.describeSlowness(ownDelay, successor)
 	}
-	isCongested := b.consensus.isLeader() && b.consensus.siblings.getQuorumDelay() >= maxTransferDelay &&
+	isCongested := b.consensus.isLeader() && b.consensus.siblings.getQuorumPath().delay >= maxTransferDelay &&
 		b.consensus.siblings.isThirdPathMuchFaster(ownDelay)
 	if !isCongested && (successor == nil || isAvailable && reason == "") {
 		b.slowTicks = max(b.slowTicks-1, 0)

@@ -20,8 +20,9 @@ const (
 
 // path is what a node has measured of its link to one sibling.
 type path struct {
-	delay   time.Duration
-	samples []time.Duration
+	// floor is the lowest recent round trip of the link, while nothing is queued there.
+	delay, floor time.Duration
+	samples      []time.Duration
 	// serial numbers the last probe, and roundTrip is its result, or 0 until it is answered.
 	serial    uint64
 	sentAt    time.Time
@@ -46,22 +47,26 @@ type pathMonitor struct {
 
 func isMuchSlower(delay, other time.Duration) bool { return delay >= 2*other+slowPathMargin }
 
-// getQuorumDelay returns the delay of the fastest path, which is the one that a commit waits for.
-func (all siblings) getQuorumDelay() (delay time.Duration) {
-	for _, peer := range all {
-		if peer.isAdmitted && (delay == 0 || peer.path.delay < delay) {
-			delay = peer.path.delay
-		}
+// getQuorumPath returns the fastest path, which is the one that a commit waits for.
+func (all siblings) getQuorumPath() *path {
+	first, second := all[0], all[1]
+	if !first.isAdmitted || second.isAdmitted && second.path.delay < first.path.delay {
+		return &second.path
 	}
-	return delay
+	return &first.path
 }
 
-// isThirdPathMuchFaster reports that a follower could lead, and would then commit much faster than this node.
-// Up to probeDelayFactor times its processingDelay, the delay of its paths may be its own.
+// isThirdPathMuchFaster reports that a follower could lead, and would then commit much faster than this node, as it
+// has also lately: one outage stays in the percentile for seconds. Up to probeDelayFactor times its processingDelay,
+// the delay of the node's paths may be its own.
 func (all siblings) isThirdPathMuchFaster(processingDelay time.Duration) bool {
-	const probeDelayFactor = 4
-	thirdDelay := max(all[0].path.thirdDelay, all[1].path.thirdDelay)
-	return thirdDelay > 0 && isMuchSlower(all.getQuorumDelay()-probeDelayFactor*processingDelay, thirdDelay)
+	const probeDelayFactor, recentSampleCount = 4, 7
+	own, thirdDelay := all.getQuorumPath(), max(all[0].path.thirdDelay, all[1].path.thirdDelay)
+	isSlow := func(delay time.Duration) bool {
+		return isMuchSlower(delay-probeDelayFactor*processingDelay, thirdDelay)
+	}
+	recent := own.samples[max(len(own.samples)-recentSampleCount, 0):]
+	return thirdDelay > 0 && isSlow(own.delay) && (slices.ContainsFunc(recent, isSlow) || isSlow(own.floor))
 }
 
 // getSettledDelay returns 0 until the path has enough samples to stand for its rare delays.
@@ -104,16 +109,16 @@ func (m *pathMonitor) measure(peer *sibling) {
 	if !p.sentAt.IsZero() && p.serial > p.loadedSerial {
 		p.samples = append(p.samples[max(len(p.samples)+1-pathSampleCount, 0):], sample)
 	}
-	p.delay = 0
-	if sorted := slices.Sorted(slices.Values(p.samples)); len(sorted) > 0 {
-		p.delay = sorted[len(sorted)-1-len(sorted)/10]
+	if p.floor = 0; liveBytes+bulkBytes == 0 { // It covers a link whose every probe is discarded.
+		p.floor = peer.link.RoundTrip()
 	}
-	if liveBytes+bulkBytes == 0 { // It covers a link whose every probe is discarded.
-		p.delay = max(p.delay, peer.link.RoundTrip())
+	p.delay = p.floor
+	if sorted := slices.Sorted(slices.Values(p.samples)); len(sorted) > 0 {
+		p.delay = max(p.floor, sorted[len(sorted)-1-len(sorted)/10])
 	}
 	if peer.outgoing.Version >= protocol.V5 && (p.roundTrip > 0 || p.sentAt.IsZero()) {
 		p.serial, p.sentAt, p.roundTrip = p.serial+1, now, 0
-		isSlow := m.consensus.isLeader() && isMuchSlower(m.siblings.getQuorumDelay(), 0)
+		isSlow := m.consensus.isLeader() && isMuchSlower(m.siblings.getQuorumPath().delay, 0)
 		peer.send(&clusterwire.PathProbe{Serial: p.serial, IsComparisonDue: isSlow})
 	}
 }

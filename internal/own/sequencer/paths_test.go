@@ -85,6 +85,19 @@ func TestLeaderBehindCongestedLinksLeavesTheElectionToItsFollowers(t *testing.T)
 	}
 }
 
+func TestOutageThatCausesNoElectionCausesNoTransferEither(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, _, _ := c.getRoles()
+	term := leader.Status().Term
+	c.links.Partition(func(_, to network.Peer) bool { return to == leader.peer })
+	c.clock.RunFor(900 * time.Millisecond)
+	c.links.Heal()
+	if c.clock.RunFor(20 * time.Second); leader.Status().Term != term {
+		t.Errorf("the term has risen by %d, expected 0", leader.Status().Term-term)
+	}
+}
+
 func TestLargeRecordsOnSlowLinksDoNotMoveTheLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
