@@ -43,6 +43,10 @@ shows that case, and a VM that loses its time to the host never reaches it, whic
 AIO is used only with one P. With a spare one, a blocked thread costs nothing, and `fdatasync` stays visible to `strace`. A kernel or
 a seccomp profile that refuses AIO gets the blocking call.
 
+The monitor thread gets 2 ms of slack. On [495 VMs](lean-on-495-machines.md), 10 ms saved 18 of 303 CPU ms/s. But a blocking read
+keeps the only P until the monitor's second wake-up, so 50 slow reads per second would then have stopped the loops. By the count of
+wake-ups, 2 ms has three quarters of that gain; it was not measured on VMs.
+
 ## Wrong guesses
 
 - That timer lateness or the scheduler's latency could select the second P. A stolen core shows both.

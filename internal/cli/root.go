@@ -47,7 +47,7 @@ type environment struct {
 func Main() int {
 	if command, _, err := newRootCommand(&environment{}).Find(os.Args[1:]); err == nil && command.Name() == "node" {
 		signal.Ignore(syscall.SIGHUP) // The node has yet to load what it would reload.
-		timerslack.Apply()
+		timerslack.ApplyForLoops()
 		signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its log.
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/timerslack"
 )
 
 // maxIdleWorkers bounds the goroutines that wait for the next job. A new goroutine would first have to grow its stack.
@@ -126,6 +128,7 @@ func (r *Runner) run() {
 		case <-r.wakeup:
 		case <-r.alarm.C:
 			r.queueDueTimers()
+			timerslack.ResetThread()
 		}
 		r.mutex.Lock()
 		batch, r.queue = r.queue, batch[:0]
