@@ -67,6 +67,8 @@ type Client struct {
 	// hedgeCount counts the calls in progress that were hedged because of a delay.
 	hedgeCount atomic.Int32
 	outage     *outageGate
+	// comparedAt is the start of the last comparison of two nodes, or nil.
+	comparedAt atomic.Pointer[time.Time]
 
 	keyPrefix string
 	keyCount  atomic.Uint64

@@ -267,7 +267,12 @@ func (c *Client) getAttemptSlots(procedure string) chan struct{} {
 func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) error {
 	monitor := u.client.newAttemptMonitor(ctx, u.client.nodes[nodeIndex])
 	defer monitor.cancel(nil)
-	return monitor.awaitResponse(func() error { return u.sendRequest(monitor.ctx, monitor.target, request, response) })
+	start := time.Now()
+	err := monitor.awaitResponse(func() error { return u.sendRequest(monitor.ctx, monitor.target, request, response) })
+	if err == nil && u.deadline.IsZero() {
+		u.client.recordCallDuration(nodeIndex, time.Since(start))
+	}
+	return err
 }
 
 func (u *unaryCall) sendRequest(ctx context.Context, target *node, request, response proto.Message) error {

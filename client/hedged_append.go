@@ -194,10 +194,3 @@ func (a *appendCall) mergeResults(
 	}
 	return results
 }
-
-// leaveSlowNode keeps appends from a node that another has outrun by far, although it may be the leader. The client
-// stays away twice as long each time.
-func (c *Client) leaveSlowNode(slowIndex, fastIndex int) {
-	c.nodes[slowIndex].avoidLonger()
-	c.preferred.CompareAndSwap(int32(slowIndex), int32(fastIndex))
-}

@@ -18,6 +18,7 @@ nothing moves where all paths are equally bad.
 | Address and segment size of a link | The handshake, padded to a full TCP segment in both directions | The next address after 250 ms, and segments of 1,200 and 536 bytes after 1 s |
 | A degraded link | Its keepalives | A new handshake after 5 s and at doubling intervals, which replaces the link only if it is better |
 | The client's node | The append itself | Its [hedge](leader-failover.md#the-client). A node that loses by far is avoided for 2 to 32 s, and then gets a hedge after 19 ms |
+| The same, for calls that are not hedged | Two health checks, after a call of 150 ms | Two at the next node |
 
 ## Options that lost
 
