@@ -109,3 +109,20 @@ The digest outlives erasure, so a key that a client derived from the payload let
 The independent check then found that the key of an erased record accepted any payload as a duplicate, and that a lagging node
 still compared the erased bytes. Refusing every such request would stop a repeated import or verdict for good, so the sizes are
 compared instead, after a read barrier. Other content of equal size still counts as a duplicate.
+
+## Growth of the key table
+
+Each hash table was four times as large as the last and half full, so `keys.index` took up to 256 bytes per key: 2.9 GB at 11.2 million keys, and
+733 GB after a year of the peak (calculated). The checkpoint has a byte for each of its pages.
+
+| Option | Bytes per key | Reads for a new key after a week; a year | Outcome |
+|---|---|---|---|
+| Fourfold, half full | 64 to 256 | 3; 6 | Stays for the first 2.8 million keys, which have filters |
+| **Twofold, three quarters full** | 43 to 85 | 4; 10 | Chosen, for the tables that are not yet written when the upgrade is finalized. Nothing is rebuilt |
+| Copying all keys into each new table while it is written | 43 to 128 | 1; 1 | Not built: probes that cross the copied part make its recovery from a crash delicate |
+| `pagetree` | 43 | 3; 5 | It needs no census, but decodes whole nodes, which would double the cost of an append |
+
+All figures are calculated. The reads are still on the event loop, and the checkpoint still grows with the keys, at a third of the rate.
+
+`lace check` rebuilt these indexes in memory for a restored copy, at 500 bytes per record. It now flushes them to unlinked temporary files: 4.6 MB of heap at
+15,000 records and 5.0 at 150,000. Without a usable `TMPDIR` it works as before.

@@ -37,3 +37,46 @@ block against 171, 175 and 224 on a busy VM.
 
 At peak a block enters every chain within seconds, so the witness count scans forward from the block and stops once all
 members contain it. A member that is down prevents that stop. The scan therefore ends after 256 MiB and says so.
+
+## When every block has a tag
+
+The figures above have a reference in every tenth block. Real traffic has a tag in every block, and the index then diverged. One merge ran at a
+time, so 2.7 small files a second piled up beside a large one. The next merge took them all and scanned every file for each entry: 303,000
+entries/s with 64 files, and 6,500 with 1,600, while 45,000 arrived. Each lookup read a page of every file, 26 ms with 1,600.
+
+| Change | Effect |
+|---|---|
+| A heap, at most 64 files per merge, and a decoder without `binenc` | A backlog of 1,600 files takes at most three rewrites per entry |
+| Merges are resumable jobs on one goroutine. Only the smallest advances, and a new one must be a quarter of its size | Small files never wait for a large merge, and one pause bounds all of them |
+| Under overload, merges keep a twentieth of a core | Before, they paused for a second after each 2,048 entries, while queries kept adding files |
+| A caller that waits for a flush also does eight steps of merges | A rebuild cannot outrun the merges |
+| A summary beside each file: a static B-tree whose leaves have the fences and a Bloom filter of 16 pages | An absent key reads 0.1 pages in all 15 files, instead of 15. Opening a file reads one page |
+| The memtable is a hash table of 65,536 entries, flushed outside the queries' mutex | A query no longer scans it, or waits for an fsync |
+
+`BenchmarkSyntheticIndex`, one run on a busy VM, in memory. The changes were not timed apart.
+
+| Entries | Files | All flushes and merges, ns per entry | Lookup of an old key, µs |
+|---|---|---|---|
+| 9.8 million | 10 | 476 | 11 |
+| 98 million | 16 | 633 | 32 |
+
+That is 0.03 core at the peak. I had estimated 300 ns; the sort and the cache misses of the flush alone take about 200.
+
+**The format did not change.** Summaries are files of their own, which the checkpoint does not name. The previous release deletes them as strays, and
+this one rebuilds a missing or corrupt one from its file, so they need no fsync and no finalized upgrade. A source's creator repeats the first half of
+a tag's key; omitting it would save 8 of 23 bytes per entry, and needs a new format.
+
+| Rejected | Why |
+|---|---|
+| One flat Bloom filter per file | Building that of 500 million entries takes 640 MB of random writes. Filters by key range are written in order, and only the used ones are cached |
+| All fences in memory | 8 kB per million entries, read at each start |
+| A random first cache slot for each summary | The roots of two files collided, and absent keys read 1.5 pages. Consecutive slots gave 0.13 |
+
+A replaced node was ready before its index, since the tracker's first step counted `ErrBehind` as an ordinary failure. It now repeats that step at
+once, also under overload, unless the disk is full.
+
+## Witnesses among late members
+
+The search stopped early only if every remaining member's head preceded its position. One member that was admitted later, or had been away, therefore
+made each search for an older block read 256 MiB and end as truncated. Only a block of a member that is not yet a witness can change the result. So
+after 64 KiB without one, the search bisects those members' chains for their next block and continues there.

@@ -12,5 +12,7 @@
   `TestListByNameHasTheBlocksOfASuccessorThatASiblingHolds`, `TestSuccessorListsItsOwnRecordsByItsName`.
 - **Rejected.** Following the name's current holder loses the predecessor's unread blocks, and the `disputed` changes that its revocation causes.
 - **Cost.** A filter with such a name now also returns the predecessor's blocks and decisions, and reads the log instead of one chain's index. An ID selects one member.
-- **Remains.** A member can import a proposal that names a successor before any of its nodes has that admission. A watch by name moves its cursor
-  past the import, and does not send it after the admission either. A list then has it. `watch_by_name_skips_import_before_admission.py` reproduces that.
+- **Later.** A member could import a proposal that named a successor before any of its nodes had that admission, and the watch passed it for
+  good. The cursor now remembers each unknown party that it has skipped, and once the filter selects one, the stream sends that member's
+  decisions again, with `may_repeat`, as after a lost head. Waiting for the admission was rejected,
+  since a proposer can name a party that never exists. Test: `TestWatchByNameSendsAProposalImportedBeforeTheAdmission`.

@@ -243,22 +243,26 @@ func (s *decisionService) readChanges(
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, nil, false, err
 	}
-	if response = new(lacev1.WatchDecisionsResponse); changes.IsCurrent() {
-		return response, nil, false, nil
-	}
 	describer := changeDescriber{standing: s.getStanding(), now: time.Now()}
 	if !filter.OverdueAt.IsZero() {
 		filter.OverdueAt = describer.now
 	}
 	filter.party.addMembers(describer.roster)
 	filter.Parties = filter.party.members
-	hasSkippedUnknownMember := false
+	changes.ResumeMembers(describer.isKnown, filter.Parties)
+	if response = new(lacev1.WatchDecisionsResponse); changes.IsCurrent() {
+		return response, nil, false, nil
+	}
+	hasSkippedUnknownParty := false
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
 		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
-			if change.Decision.Proposal != nil && !filter.Selects(&change.Decision) {
-				hasSkippedUnknownMember = hasSkippedUnknownMember || describer.hasUnknownMember(change.Decision.Proposal)
-				return true
+			if proposal := change.Decision.Proposal; proposal != nil && !filter.Selects(&change.Decision) {
+				unknown := describer.listUnknownParties(proposal)
+				hasSkippedUnknownParty = hasSkippedUnknownParty || len(unknown) > 0
+				if len(filter.Parties) == 0 || changes.DeferMembers(unknown) {
+					return true
+				}
 			}
 			described := describer.describeChange(change)
 			if !budget.admit(described) {
@@ -269,8 +273,8 @@ func (s *decisionService) readChanges(
 		})
 		return budget.usedBytes, err
 	})
-	// An own record can reach this node before the admission of a member that it names.
-	if err == nil && hasSkippedUnknownMember {
+	// An own record can reach this node before the admission of a party that it names.
+	if err == nil && hasSkippedUnknownParty {
 		err = s.awaitRosterForNames(ctx, filter.party.texts)
 	}
 	if err == nil && filter.party.addMembers(s.Replica.Roster()) {
@@ -279,11 +283,14 @@ func (s *decisionService) readChanges(
 	return response, shown, hasMore, err
 }
 
-// hasUnknownMember reports whether the roster lacks the proposer or a party of proposal.
-func (s standing) hasUnknownMember(proposal *decision.Proposal) bool {
-	isUnknown := func(id block.MemberID) bool {
-		_, isKnown := s.roster.Member(id)
-		return !isKnown
+func (s standing) isKnown(id block.MemberID) bool {
+	_, isKnown := s.roster.Member(id)
+	return isKnown
+}
+
+func (s standing) listUnknownParties(proposal *decision.Proposal) []block.MemberID {
+	if proposal.Rule == nil {
+		return nil
 	}
-	return isUnknown(proposal.ID.Creator) || proposal.Rule != nil && slices.ContainsFunc(proposal.Rule.Parties, isUnknown)
+	return slices.DeleteFunc(slices.Clone(proposal.Rule.Parties), s.isKnown)
 }
