@@ -74,6 +74,9 @@ func newRunCommand() *cobra.Command {
 			if local.OrganizationCount < 2 || len(local.Faults) == 0 {
 				return errors.New("a run needs at least 2 --organizations and one name in --faults")
 			}
+			if local.HasArchive && !command.Flags().Changed("faults") {
+				local.Faults = append(local.Faults, faults.ListArchiveNames()...)
+			}
 			isTemporary := directory == ""
 			if isTemporary {
 				directory, err = os.MkdirTemp("", "lacecheck-")
@@ -108,6 +111,9 @@ func newRunCommand() *cobra.Command {
 		"directory for the trace and the devnet (default: a temporary one, removed if the check passes)",
 	)
 	flags.StringVar(&local.PreviousBinary, "previous-lace", "", "path of the previous release, for the fault upgrade")
+	flags.BoolVar(&local.HasArchive, "archive", false,
+		"keep all but the newest MiB of the graph in an archive, and add the faults archive-* to the default ones")
+	flags.BoolVar(&local.HasOneCore, "one-core", false, "run the nodes with the threading for one core")
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of honest organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
 	flags.IntVar(

@@ -35,6 +35,7 @@ type Local struct {
 	Faults            []string
 	PreviousBinary    string // The previous release, which only the fault faults.Upgrade takes.
 	BacklogSize       int    // As in faults.Schedule.
+	faults.Deployment
 }
 
 // External describes a network that someone else starts and damages.
@@ -55,6 +56,12 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 	if slices.Contains(local.Faults, faults.Upgrade) != (local.PreviousBinary != "") {
 		return fmt.Errorf("the fault %s and the program of the previous release need each other", faults.Upgrade)
 	}
+	if !local.HasArchive && slices.ContainsFunc(local.Faults, faults.NeedsArchive) {
+		return errors.New("the faults archive-* need an archive")
+	}
+	if local.HasArchive && local.PreviousBinary != "" {
+		return errors.New("the previous release has no archive")
+	}
 	writer, err := trace.Create(options.TracePath)
 	if err != nil {
 		return err
@@ -66,7 +73,7 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		organizationCount++
 	}
 	devnet, err := faults.StartDevnet(ctx, options.Binary, local.PreviousBinary, local.Directory, organizationCount,
-		local.FirstPort, slices.ContainsFunc(local.Faults, faults.NeedsSmallQuota), writer)
+		local.FirstPort, slices.ContainsFunc(local.Faults, faults.NeedsSmallQuota), local.Deployment, writer)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ type Devnet struct {
 	binary, previousBinary string
 	// secondProcesses holds each organization's clone or replaced machine, while it has one.
 	secondProcesses []*process
+	deployment      Deployment
 	mesh            *mesh
 	trace           *trace.Writer
 }
@@ -59,6 +60,7 @@ func StartDevnet(
 	binary, previousBinary, directory string,
 	organizationCount, firstPort int,
 	hasSmallQuota bool,
+	deployment Deployment,
 	writer *trace.Writer,
 ) (*Devnet, error) {
 	if err := os.Mkdir(directory, 0o700); err != nil {
@@ -69,12 +71,17 @@ func StartDevnet(
 	if err != nil {
 		return nil, err
 	}
-	devnet := &Devnet{binary: binary, previousBinary: previousBinary, trace: writer}
+	devnet := &Devnet{binary: binary, previousBinary: previousBinary, deployment: deployment, trace: writer}
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
 	}
 	if hasSmallQuota {
 		if err := devnet.refoundWithSmallQuota(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for organization := 0; deployment.HasArchive && organization < organizationCount; organization++ {
+		if err := devnet.configureArchive(organization); err != nil {
 			return nil, err
 		}
 	}
@@ -167,9 +174,13 @@ func (d *Devnet) startNode(node trace.Node) error {
 		return err
 	}
 	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
+	procSetting := "GOMAXPROCS=2"
+	if d.deployment.HasOneCore {
+		procSetting = "GOMAXPROCS=1"
+	}
 	child, err := subprocess.Start(subprocess.Options{
 		Arguments:   []string{d.getBinary(p), "node", "--config", p.Config},
-		Environment: []string{"GOMAXPROCS=2", clockVariable + "=" + p.getClockPath()},
+		Environment: []string{procSetting, clockVariable + "=" + p.getClockPath()},
 		LogPath:     p.Log,
 	})
 	if err != nil {

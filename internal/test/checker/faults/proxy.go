@@ -87,7 +87,12 @@ func (p *process) editConfig(edit func(getTable func(name string) map[string]any
 	if err := toml.Unmarshal(data, &config); err != nil {
 		return fmt.Errorf("parse %s: %w", p.Config, err)
 	}
-	getTable := func(name string) map[string]any { return config[name].(map[string]any) }
+	getTable := func(name string) map[string]any {
+		if config[name] == nil {
+			config[name] = map[string]any{}
+		}
+		return config[name].(map[string]any)
+	}
 	edit(getTable)
 	p.meshAddress = getTable("mesh")["listen"].(string)
 	if data, err = toml.Marshal(config); err != nil {

@@ -74,6 +74,12 @@ func (s *scenario) loseTwoDisks() {
 	s.stop(lost[1:], syscall.SIGKILL)
 	load.Sleep(s.ctx, pairingTime)
 	s.stop(lost[:1], syscall.SIGKILL)
+	s.recoverFromSurvivor()
+}
+
+// recoverFromSurvivor starts the first two nodes, which are stopped, with empty disks, and runs "lace recover".
+func (s *scenario) recoverFromSurvivor() {
+	lost := s.nodes[:2]
 	for _, node := range lost {
 		s.recordStep(node, "data directory removed")
 		s.runStep(func() error { return os.RemoveAll(s.devnet.getProcess(node).DataDirectory) })

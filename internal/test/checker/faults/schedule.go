@@ -39,7 +39,9 @@ const WrongClock = "wrong-clock"
 const faultKillNetwork = "kill-network"
 
 // exclusiveFaults involve other organizations, so each gets a round of its own.
-var exclusiveFaults = []string{"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "corrupt-sealed"}
+var exclusiveFaults = []string{
+	"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "lose-site", "corrupt-sealed",
+}
 
 // scenarios holds the faults. Most damage at most one disk, that of nodes[0], as docs/fault-model.md requires.
 var scenarios = map[string]func(s *scenario){
@@ -140,6 +142,10 @@ var scenarios = map[string]func(s *scenario){
 	"clone":                     (*scenario).runClone,
 	"restore":                   (*scenario).restoreBackup,
 	"lose-two":                  (*scenario).loseTwoDisks,
+	"lose-site":                 (*scenario).loseSite,
+	"large-records":             (*scenario).disturbLargeRecords,
+	"archive-outage":            (*scenario).removeArchive,
+	"archive-corrupt":           (*scenario).corruptArchive,
 	"backup-corrupt":            (*scenario).backUpCorruptLog,
 	"rotate-key":                func(s *scenario) { s.expectAppends(func() { s.rotateKey(nil) }) },
 	"rotate-key-and-kill": func(s *scenario) {
@@ -154,11 +160,11 @@ func ListNames() []string {
 	return append(slices.Sorted(maps.Keys(scenarios)), Equivocate, ImportForks, Flood, Revoke, Upgrade)
 }
 
-// ListDefaultNames omits those that need another program, and those whose large headers make the audit and the trace
-// ten times as expensive.
+// ListDefaultNames omits those that need another program or an archive, and those whose large headers make the audit
+// and the trace ten times as expensive.
 func ListDefaultNames() []string {
 	return slices.DeleteFunc(ListNames(), func(name string) bool {
-		return name == "corrupt-sealed" || name == WrongClock || name == Upgrade || NeedsSmallQuota(name)
+		return name == "corrupt-sealed" || name == WrongClock || name == Upgrade || NeedsSmallQuota(name) || NeedsArchive(name)
 	})
 }
 

@@ -87,6 +87,7 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		}
 		repeat(organization, 150*time.Millisecond, (*actor).eraseRecords)
 		repeat(organization, 300*time.Millisecond, (*actor).recordVerdicts)
+		repeat(organization, 500*time.Millisecond, (*actor).eraseAnsweredRecord)
 		for range 2 {
 			repeat(organization, 300*time.Millisecond, (*actor).runDecision)
 		}

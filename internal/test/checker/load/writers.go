@@ -282,6 +282,10 @@ func (a *actor) recordVerdicts(ctx context.Context) {
 	}
 	proposal := trace.Proposal{Disclosure: response.Disclosure}
 	a.sendBothVerdicts(ctx, proposal)
+	a.addAnswered(proposal)
+}
+
+func (a *actor) addAnswered(proposal trace.Proposal) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.proposals = append(a.proposals, proposal)
@@ -294,14 +298,21 @@ func (a *actor) sendBothVerdicts(ctx context.Context, proposal trace.Proposal) {
 		slices.Reverse(verdicts)
 	}
 	for _, verdict := range verdicts {
-		record := a.newRecord()
-		record.IdempotencyKey, record.References = "", nil
-		request := trace.VerdictRequest{Proposal: proposal, Verdict: verdict, Record: &record}
-		var response trace.Recorded
-		a.callWhenExposed(ctx, "RecordVerdict", request, &response)
-		if response.Receipt != nil {
-			a.addReceipt(record, response.Receipt)
-		}
+		a.sendAnswer(ctx, proposal, verdict)
 	}
 	a.callOnce(ctx, "ListVerdicts", trace.VerdictRequest{Proposal: proposal}, nil)
+}
+
+// sendAnswer returns the block of the verdict, unless that is refused.
+func (a *actor) sendAnswer(ctx context.Context, proposal trace.Proposal, verdict string) (spec.ID, bool) {
+	record := a.newRecord()
+	record.IdempotencyKey, record.References = "", nil
+	request := trace.VerdictRequest{Proposal: proposal, Verdict: verdict, Record: &record}
+	var response trace.Recorded
+	a.callWhenExposed(ctx, "RecordVerdict", request, &response)
+	if response.Receipt == nil {
+		return spec.ID{}, false
+	}
+	a.addReceipt(record, response.Receipt)
+	return response.Receipt.ID, true
 }
