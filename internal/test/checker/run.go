@@ -44,7 +44,8 @@ type External struct {
 	ProfilePaths []string // One per organization under test.
 	Partitioned  bool     // As in trace.Setup.
 
-	hasDishonest bool // The last profile is the dishonest member's.
+	hasDishonest       bool // The last profile is the dishonest member's.
+	hasPreviousRelease bool
 }
 
 // RecordLocal writes the trace of a run against a new devnet.
@@ -86,6 +87,7 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		BacklogSize:     local.BacklogSize,
 	}
 	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles(), hasDishonest: hasDishonest}
+	network.hasPreviousRelease = local.PreviousBinary != ""
 	workload, err := runWorkload(
 		ctx,
 		options,
@@ -149,6 +151,7 @@ func runWorkload(
 		Partitioned:  network.Partitioned,
 		MaxAppendGap: options.MaxAppendGap,
 	}
+	setup.HasPreviousRelease = network.hasPreviousRelease
 	for _, node := range client.ListNodes() {
 		status, err := client.WaitUntilReady(ctx, node, options.RecoveryTimeout)
 		if err != nil {

@@ -164,7 +164,8 @@ func ListNames() []string {
 // and the trace ten times as expensive.
 func ListDefaultNames() []string {
 	return slices.DeleteFunc(ListNames(), func(name string) bool {
-		return name == "corrupt-sealed" || name == WrongClock || name == Upgrade || NeedsSmallQuota(name) || NeedsArchive(name)
+		return name == "corrupt-sealed" || name == WrongClock || name == Upgrade ||
+			NeedsSmallQuota(name) || NeedsArchive(name)
 	})
 }
 

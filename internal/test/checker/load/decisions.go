@@ -168,9 +168,7 @@ func (a *actor) closeDecision(ctx context.Context, d decision) (verdict string, 
 	verdict = []string{trace.VerdictCancel, trace.VerdictSupersede, ""}[a.random.IntN(3)]
 	if verdict == "" {
 		if commitCount == 0 {
-			event := a.newEvent("Erase")
-			event.Session = trace.SessionOpenProposal
-			a.Client.call(ctx, event, trace.Erasure{IDs: []spec.ID{d.id}}, nil)
+			a.eraseOpenProposal(ctx, d.id)
 		}
 		return "", response
 	}

@@ -9,6 +9,7 @@ import (
 
 // eraseAnsweredRecord appends a record, has another member answer it, and tries to erase it as soon as any own node
 // exposes that answer. Each step takes a random node. The erasure must fail, since the record is an open proposal.
+// So must that of the answer, which has the other member's only copy.
 func (a *actor) eraseAnsweredRecord(ctx context.Context) {
 	memberCount := len(a.setup.Members)
 	if memberCount < 2 {
@@ -32,7 +33,15 @@ func (a *actor) eraseAnsweredRecord(ctx context.Context) {
 	if !isAnswered || a.callWhenExposed(ctx, "GetBlock", answer, nil) != "" {
 		return
 	}
+	a.eraseOpenProposal(ctx, receipt.ID)
+	if !a.setup.HasPreviousRelease {
+		party.eraseOpenProposal(ctx, answerID)
+	}
+}
+
+// eraseOpenProposal sends an erasure that must fail.
+func (a *actor) eraseOpenProposal(ctx context.Context, id spec.ID) {
 	event := a.newEvent("Erase")
 	event.Session = trace.SessionOpenProposal
-	a.Client.call(ctx, event, trace.Erasure{IDs: []spec.ID{receipt.ID}}, nil)
+	a.Client.call(ctx, event, trace.Erasure{IDs: []spec.ID{id}}, nil)
 }

@@ -108,9 +108,23 @@ func (c *checker) mayAwaitOutcome(at call, id spec.ID) bool {
 			continue
 		}
 		state := d.computeHonestState(func(entry verdict) bool { return c.isExposed(at, entry.id) })
-		return c.involvesDishonest(d) || state == trace.DecisionPending || state == trace.DecisionApproved
+		return c.involvesDishonest(d) ||
+			(state == trace.DecisionPending || state == trace.DecisionApproved) && c.mayApprove(at, d, id.Creator)
 	}
 	return false
+}
+
+// mayApprove reports whether member had approved d by the end of at, or is a party whose rejection was not exposed.
+func (c *checker) mayApprove(at call, d *decision, member spec.Member) bool {
+	isParty := slices.Contains(d.parties, member)
+	for _, entry := range d.verdicts {
+		if entry.id.Creator == member && entry.name == trace.VerdictApprove {
+			return isParty || c.wasSent(d, entry, at.end)
+		} else if entry.id.Creator == member {
+			return isParty && !c.isExposed(at, entry.id)
+		}
+	}
+	return isParty
 }
 
 // addErasedAnswer checks an answer which says that id is erased.

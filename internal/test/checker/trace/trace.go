@@ -78,7 +78,7 @@ const (
 // MessageSlow marks a MethodCut or MethodHeal of links that are only slowed down.
 const MessageSlow = "slow"
 
-// SessionOpenProposal marks an Erase of an own proposal that no client tries to close.
+// SessionOpenProposal marks an Erase of a proposal that no client tries to close, or of an approved copy of one.
 const SessionOpenProposal = "open-proposal"
 
 // SessionPinned marks an Append that its client repeats only at the same node.
@@ -121,6 +121,8 @@ type Setup struct {
 	Exclusive bool `json:"exclusive"`
 	// Partitioned means that nodes which answer may be cut off from each other, so that P3's premise is unknown.
 	Partitioned bool `json:"partitioned"`
+	// HasPreviousRelease means that some nodes lack the promises of this one.
+	HasPreviousRelease bool `json:"has_previous_release,omitempty"`
 	// MaxAppendGap is the longest time for which an organization with a quorum may acknowledge no new record.
 	MaxAppendGap time.Duration `json:"max_append_gap"`
 }
