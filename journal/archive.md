@@ -43,6 +43,15 @@ needed about ten changed lines between them.
 - After a timeout the store's client fails all requests for a second, and then lets one through. Without the pause each request of a
   sequential loop became the trial, and took 5 s.
 
+**Skipping.** An empty node, or one far behind, asks each sibling for a committed segment that the sibling holds, 1 GiB before the archive's end.
+If the archive up to there has every local block, the node leaves a request file, opens its storage again, and builds its graph from that segment's
+state, with the archive's branches. The same code restarts a store whose log was cut inside the shared segments. Skipping to the very end would
+send every pointer to a block of the last minutes, thousands per second, to the store.
+
+**Reading ahead**, for applications and indexes only, since a neighbor must not multiply its requests. Each page of a list starts a new scan, so
+stripes are cached. Three of eight misses in one stripe read it whole, which serves reference queries and the rebuild of the decision states. A miss
+at a tile's first block reads the branch's later tiles of that segment. Every scan reads two stripes at a time after its first.
+
 **Repair.** A lost copy of metadata is written again from the other. Lost tiles go through the local log's `Repair`: the manifest has each
 branch's last hash and signature, and neighbors supply ranges with any boundaries. The result is a new upload with the same blocks, which
 replaces the segment by copying the catalog's path. Nothing that was ever proposed is overwritten or deleted, so old backups stay readable.

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -178,6 +179,10 @@ func (n *node) superviseCore(ctx context.Context) error {
 			}
 			if n.process.MayRejoin() {
 				n.logger.Warn("the node takes its index back with its renewed mesh certificate", "close_error", closeErr)
+				continue
+			}
+			if errors.Is(err, maintenance.ErrSkipping) {
+				n.logger.Info("the node opens its storage again", "reason", err, "close_error", closeErr)
 				continue
 			}
 			if cluster.IsRestartRequest(err) {

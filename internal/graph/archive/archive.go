@@ -35,8 +35,8 @@ import (
 
 const (
 	formatVersion = 1
-	// DefaultCacheBytes holds about 50 manifests of 300 busy creators beside 1,000 tiles.
-	DefaultCacheBytes = 32 << 20
+	// DefaultCacheBytes holds about 100 manifests of 300 busy creators beside 8 stripes.
+	DefaultCacheBytes = 64 << 20
 	// maxConcurrentCount bounds the requests of one call.
 	maxConcurrentCount = 16
 	// maxDamageCount bounds Archive.damage. Later reads find the rest again.
@@ -157,6 +157,8 @@ type Archive struct {
 	// cache maps a hash to the decoded content.
 	cache  *lru.Cache[block.Hash, any]
 	damage map[uint32]struct{}
+	// recentMisses has the ends of the stripes of the last lookups that have missed the cache.
+	recentMisses [recentMissCount]Position
 }
 
 // GetDirectory returns where member's objects are, so that organizations and networks can share a store.
@@ -184,7 +186,7 @@ func New(ctx context.Context, options Options) *Archive {
 
 // runEach calls work for each index below count, until one call fails.
 func (a *Archive) runEach(count int, work func(index int) error) (err error) {
-	if !a.isConcurrent {
+	if !a.isConcurrent || count < 2 {
 		for index := 0; index < count && err == nil; index++ {
 			err = work(index)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // forkBlockCost and minBlockCost are what a block counts toward the size of a segment at least. They bound the memory
@@ -219,6 +220,7 @@ func (b *Builder) EndStripe() {
 			len(data)+rest[0].EncodedSize() <= maxTileBytes {
 			continue
 		}
+		yield.ToPoller()
 		stripe.Tiles = append(stripe.Tiles,
 			Tile{entry.GetBranchKey(), first, entry.Last(), b.droppedBytes + start, len(data), sha256.Sum256(data)})
 		if start = len(b.tiles); len(rest) > 0 {
@@ -247,6 +249,7 @@ func (b *Builder) completeManifest() error {
 	b.manifest.Spans = nil
 	for _, key := range slices.SortedFunc(maps.Keys(b.spans), BranchKey.compare) {
 		span := b.spans[key]
+		yield.ToPoller()
 		hashed, err := span.last.hashRange()
 		if err != nil {
 			return err

@@ -131,6 +131,6 @@ func (r Reader) ScrubStripe(serial uint32, index int) (hasMore bool, _ error) {
 	if err != nil || index >= len(manifest.Stripes) {
 		return false, err
 	}
-	_, err = r.ReadStripe(manifest, &manifest.Stripes[index], SelectAll)
+	_, err = r.ReadStripes(manifest, manifest.Stripes[index:][:1], SelectAll)
 	return err == nil && index+1 < len(manifest.Stripes), err
 }

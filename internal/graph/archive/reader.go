@@ -1,10 +1,7 @@
 package archive
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,6 +15,8 @@ type Reader struct {
 	archive *Archive
 	// IsCacheOnly makes a read that needs the store fail with ErrNotCached, so that an event loop can use it.
 	IsCacheOnly bool
+	// IsRepetitive suits callers that page, or look up many nearby blocks. Stripes are then cached, and lookups read ahead.
+	IsRepetitive bool
 }
 
 // NewReader makes no request.
@@ -84,80 +83,6 @@ func (r Reader) LoadState(serial uint32) (*State, error) {
 	return state, nil
 }
 
-// visitTiles reads tiles of one stripe, which are in order, with one request. data aliases that of the other tiles.
-func (r Reader) visitTiles(manifest *Manifest, tiles []*Tile, visit func(tile *Tile, data []byte) error) error {
-	if len(tiles) == 0 {
-		return nil
-	}
-	if r.IsCacheOnly {
-		return ErrNotCached
-	}
-	start, last := tiles[0].offset, tiles[len(tiles)-1]
-	data, err := r.archive.readBytes(manifest.Upload, tilesSuffix, start, last.offset+last.length-start)
-	for i := 0; i < len(tiles) && err == nil; i++ {
-		content := data[tiles[i].offset-start:][:tiles[i].length]
-		if err = r.archive.checkHash(manifest.Upload, tilesSuffix, tiles[i].offset, content, tiles[i].hash); err == nil {
-			err = visit(tiles[i], content)
-		}
-	}
-	return err
-}
-
-// ReadStripe returns the entries of the selected tiles in a stripe. They are sorted by position, and each follows its
-// parent. It makes one request, and bypasses the cache.
-func (r Reader) ReadStripe(manifest *Manifest, stripe *Stripe, isSelected func(*Tile) bool) (entries []Entry, _ error) {
-	var tiles []*Tile
-	for i := range stripe.Tiles {
-		if isSelected(&stripe.Tiles[i]) {
-			tiles = append(tiles, &stripe.Tiles[i])
-		}
-	}
-	err := r.visitTiles(manifest, tiles, func(tile *Tile, data []byte) (err error) {
-		entries, err = appendEntries(entries, manifest.Serial, tile, data)
-		return err
-	})
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
-	return entries, err
-}
-
-// ReadIntactEntries returns the entries of all tiles that are not damaged.
-func (r Reader) ReadIntactEntries(manifest *Manifest) (entries []Entry, _ error) {
-	for _, stripe := range manifest.Stripes {
-		start, last := stripe.Tiles[0].offset, stripe.Tiles[len(stripe.Tiles)-1]
-		data, err := r.archive.readBytes(manifest.Upload, tilesSuffix, start, last.offset+last.length-start)
-		for i := 0; i < len(stripe.Tiles) && err == nil; i++ {
-			tile := &stripe.Tiles[i]
-			if content := data[tile.offset-start:][:tile.length]; sha256.Sum256(content) == tile.hash {
-				entries, err = appendEntries(entries, manifest.Serial, tile, content)
-			}
-		}
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
-	}
-	return entries, nil
-}
-
-// SelectAll is the argument of ReadStripe for a whole stripe.
-func SelectAll(*Tile) bool { return true }
-
-// cacheTiles adds tiles of one stripe to the cache, and returns the entries of the last.
-func (r Reader) cacheTiles(manifest *Manifest, tiles ...*Tile) (entries []Entry, _ error) {
-	const entryBytes = 400
-	err := r.visitTiles(manifest, tiles, func(tile *Tile, data []byte) (err error) {
-		if entries, err = appendEntries(nil, manifest.Serial, tile, bytes.Clone(data)); err == nil {
-			r.archive.addCached(getCacheKey(manifest, tile), entries, len(data)+len(entries)*entryBytes)
-		}
-		return err
-	})
-	return entries, err
-}
-
-// getCacheKey includes what a tile's entries take from the manifest.
-func getCacheKey(manifest *Manifest, tile *Tile) block.Hash {
-	return sha256.Sum256(fmt.Appendf(tile.hash[:len(tile.hash):len(tile.hash)], "%d %d", manifest.Serial, tile.Number))
-}
-
 // FindMainSerial returns the segment that holds a main-branch block, or SegmentCount+1.
 func (r Reader) FindMainSerial(creator block.MemberID, sequence uint64) (uint32, error) {
 	return r.FindSerial(func(reached Sequences) bool { return reached.Get(creator) >= sequence })
@@ -188,15 +113,13 @@ func (r Reader) ReadEntry(chain *Chain, branch uint32, sequence uint64) (Entry, 
 		if err != nil {
 			return Entry{}, err
 		}
-		tile, _ := manifest.findTile(BranchKey{chain.Creator, branch}, sequence)
+		tile, stripeIndex := manifest.findTile(BranchKey{chain.Creator, branch}, sequence)
 		if tile == nil {
 			continue
 		}
-		entries, isCached := r.archive.findCached(getCacheKey(manifest, tile)).([]Entry)
-		if !isCached {
-			if entries, err = r.cacheTiles(manifest, tile); err != nil {
-				return Entry{}, err
-			}
+		entries, err := r.lookUpTile(manifest, tile, stripeIndex, sequence)
+		if err != nil {
+			return Entry{}, err
 		}
 		return entries[countWhile(entries, func(e *Entry) bool { return e.Last() < sequence })], nil
 	}
@@ -217,6 +140,31 @@ func (r Reader) ReadHash(chain *Chain, branch uint32, sequence uint64) (hash blo
 		hash, _ = hashed.HashAt(sequence)
 	}
 	return hash, err
+}
+
+// ContainsAll reports whether the segments up to state hold all of ids.
+func (r Reader) ContainsAll(state *State, ids []block.ID) (bool, error) {
+	err := r.Prefetch(slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
+		chain := state.FindChain(id.Creator)
+		return chain == nil || id.Sequence >= chain.Branches[MainBranch].Head.Sequence
+	}))
+	if err != nil {
+		return false, err
+	}
+	for _, id := range ids {
+		chain := state.FindChain(id.Creator)
+		if chain == nil {
+			return false, nil
+		}
+		branch, err := r.FindForkBranch(chain, id)
+		if err != nil || id.Sequence > chain.Branches[branch].Head.Sequence {
+			return false, err
+		}
+		if hash, err := r.ReadHash(chain, branch, id.Sequence); err != nil || hash != id.Hash {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // forkBlocks maps the hashes of fork blocks to their branches.
@@ -252,14 +200,12 @@ func (r Reader) loadForkBlocks(serial uint32, creator block.MemberID) (forkBlock
 		return nil, err
 	}
 	blocks, isFork := forkBlocks{}, func(t *Tile) bool { return t.Creator == creator && t.Number != MainBranch }
-	for i := range manifest.Stripes {
-		entries, err := r.ReadStripe(manifest, &manifest.Stripes[i], isFork)
-		for j := 0; j < len(entries) && err == nil; j++ {
-			err = blocks.add(&entries[j])
-		}
-		if err != nil {
-			return nil, err
-		}
+	entries, err := r.ReadStripes(manifest, manifest.Stripes, isFork)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = blocks.add(&entries[i])
+	}
+	if err != nil {
+		return nil, err
 	}
 	r.archive.addCached(key, blocks, len(blocks)*blockBytes)
 	return blocks, nil

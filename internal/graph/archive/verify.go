@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -79,7 +80,7 @@ func (v *Verification) Advance() (hasMore bool, err error) {
 		if v.stripeCount == len(v.manifest.Stripes) {
 			return false, nil
 		}
-		v.entries, err = v.stored.ReadStripe(v.manifest, &v.manifest.Stripes[v.stripeCount], SelectAll)
+		v.entries, err = v.stored.ReadStripes(v.manifest, v.manifest.Stripes[v.stripeCount:][:1], SelectAll)
 		v.stripeCount++
 		return true, err
 	}
@@ -98,6 +99,7 @@ func (v *Verification) Advance() (hasMore bool, err error) {
 func (v *Verification) verifyGroup(group []Entry) error {
 	groupBytes := 0
 	for i := range group {
+		yield.ToPoller()
 		hashed, err := group[i].hashRange()
 		if err != nil {
 			return err

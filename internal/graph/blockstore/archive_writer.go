@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/roster"
 )
@@ -83,6 +84,7 @@ func (s *Store) NewArchiveWriter(
 // io.EOF, and may be called again. After a segment or another error, the writer must be discarded.
 func (w *ArchiveWriter) Advance() (*archive.Segment, error) {
 	for {
+		yield.ToPoller()
 		next, err := w.scanner.Peek()
 		if err != nil {
 			return nil, err

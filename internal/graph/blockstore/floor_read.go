@@ -26,6 +26,13 @@ type ArchiveMiss struct {
 // OnArchiveMiss sets the handler of such reads, which runs on the reader's goroutine. Without one, every view waits.
 func (s *Store) OnArchiveMiss(handle func(ArchiveMiss)) { s.onArchiveMiss.Store(&handle) }
 
+// getArchiveReader reads ahead only for applications and the indexes. A neighbor must not multiply its requests.
+func (v View) getArchiveReader(f *floor) archive.Reader {
+	reader := f.reader
+	reader.IsRepetitive = v.level == durableLevel && !v.isOnLoop && !v.keepsArchivedHashes
+	return reader
+}
+
 // readBelowFloor calls read with a reader that waits for the store only if v may. Unless it is nil, hedge runs
 // if the store fails or is late.
 func readBelowFloor[T any](
@@ -35,7 +42,7 @@ func readBelowFloor[T any](
 	hedge func(),
 	read func(archive.Reader) (T, error),
 ) (T, error) {
-	reader, handle := f.reader, v.store.onArchiveMiss.Load()
+	reader, handle := v.getArchiveReader(f), v.store.onArchiveMiss.Load()
 	reader.IsCacheOnly = v.isOnLoop && handle != nil
 	if hedge == nil {
 		hedge = func() {}

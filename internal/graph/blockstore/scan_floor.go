@@ -7,13 +7,16 @@ import (
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
-// archiveScan is a scanner's state below the floor. It holds one stripe, or two after NextWhole.
+// maxArchiveReadBytes bounds the selected tiles of the stripes that a scan reads at once, after its first stripe.
+const maxArchiveReadBytes = 9 << 20
+
+// archiveScan is a scanner's state below the floor.
 type archiveScan struct {
 	// selected gives the blocks to return of each archived branch that has any. It is nil until it is needed.
 	selected map[archive.BranchKey]sequenceInterval
-	// entries is what the scan has read of the stripe that ends at stripeEnd. selected only shrinks meanwhile.
-	entries   []archive.Entry
-	stripeEnd archive.Position
+	// entries is what the scan has read of the groups before end. selected only shrinks meanwhile.
+	entries []archive.Entry
+	end     archive.Position
 	// whole is the stripe that readWholeArchivedGroup has last read.
 	whole []archive.Entry
 }
@@ -113,18 +116,40 @@ func (s *Scanner) findArchivedSerial(low uint32) (serial uint32, err error) {
 	return min(serial, found), err
 }
 
-// findStripe returns the stripe with the group at from, and the position that follows it.
-func findStripe(manifest *archive.Manifest, from archive.Position) (_ *archive.Stripe, next archive.Position) {
-	last := len(manifest.Stripes) - 1
-	for i := range last {
-		if from < manifest.Stripes[i].End {
-			return &manifest.Stripes[i], manifest.Stripes[i].End
-		}
+// cutStripes returns the stripes from the one with the group at from.
+func cutStripes(manifest *archive.Manifest, from archive.Position) []archive.Stripe {
+	stripes := manifest.Stripes
+	for len(stripes) > 1 && stripes[0].End <= from {
+		stripes = stripes[1:]
 	}
-	return &manifest.Stripes[last], archive.GetPosition(manifest.Serial+1, 0)
+	return stripes
 }
 
-// selectFromArchive is selectRecords for one stripe below the floor. After the last it moves to the local log.
+// readStripes reads the next stripes of a segment into archived.entries. The first read is short, for a single page.
+func (s *Scanner) readStripes(serial uint32, from archive.Position) error {
+	reader := s.view.getArchiveReader(s.floor)
+	manifest, err := reader.LoadManifest(serial)
+	if err != nil {
+		return err
+	}
+	isSelected := func(tile *archive.Tile) bool {
+		return s.archived.selected[tile.BranchKey].selects(tile.First, tile.Last)
+	}
+	stripes, count, end := cutStripes(manifest, from), 1, archive.GetPosition(serial+1, 0)
+	for byteCount := stripes[0].CountBytes(isSelected); count < len(stripes); count++ {
+		if byteCount += stripes[count].CountBytes(isSelected); byteCount > maxArchiveReadBytes || s.archived.end == 0 {
+			end = stripes[count-1].End
+			break
+		}
+	}
+	s.archived.entries, s.selectedEntries = nil, nil
+	if s.archived.entries, err = reader.ReadStripes(manifest, stripes[:count], isSelected); err == nil {
+		s.archived.end = end
+	}
+	return err
+}
+
+// selectFromArchive is selectRecords for a few stripes below the floor. After the last it moves to the local log.
 func (s *Scanner) selectFromArchive() error {
 	if s.floor == nil {
 		return s.skipToSegment(1)
@@ -133,27 +158,18 @@ func (s *Scanner) selectFromArchive() error {
 		s.selectArchivedBranches()
 	}
 	from := archive.Position(s.cursor.offset)
-	serial, err := s.findArchivedSerial(max(from.GetSerial(), 1))
-	if err != nil {
-		return err
-	}
-	if serial > s.floor.state.Serial {
-		s.archived, s.selectedEntries = archiveScan{}, nil
-		return s.skipToSegment(s.floor.firstSegment)
-	}
-	manifest, err := s.floor.reader.LoadManifest(serial)
-	if err != nil {
-		return err
-	}
-	stripe, next := findStripe(manifest, from)
-	if s.archived.stripeEnd != stripe.End {
-		entries, err := s.floor.reader.ReadStripe(manifest, stripe, func(tile *archive.Tile) bool {
-			return s.archived.selected[tile.BranchKey].selects(tile.First, tile.Last)
-		})
+	if from >= s.archived.end {
+		serial, err := s.findArchivedSerial(max(from.GetSerial(), 1))
 		if err != nil {
 			return err
 		}
-		s.archived.entries, s.archived.stripeEnd = entries, stripe.End
+		if serial > s.floor.state.Serial {
+			s.archived, s.selectedEntries = archiveScan{}, nil
+			return s.skipToSegment(s.floor.firstSegment)
+		}
+		if err := s.readStripes(serial, from); err != nil {
+			return err
+		}
 	}
 	for i := range s.archived.entries {
 		entry := &s.archived.entries[i]
@@ -165,7 +181,7 @@ func (s *Scanner) selectFromArchive() error {
 		}
 	}
 	s.queue, s.selectedSegment, s.selectedEntries = s.selected, archivedSegment, s.archived.entries
-	s.cursor.offset, s.forked = uint32(next), s.view.ListForked()
+	s.cursor.offset, s.forked = uint32(s.archived.end), s.view.ListForked()
 	return nil
 }
 
@@ -194,8 +210,7 @@ func (s *Scanner) readWholeArchivedGroup(at archive.Position) (group Group, _ er
 	if whole := s.archived.whole; len(whole) == 0 || at < whole[0].Position || at > whole[len(whole)-1].Position {
 		manifest, err := s.floor.reader.LoadManifest(at.GetSerial())
 		if err == nil {
-			stripe, _ := findStripe(manifest, at)
-			whole, err = s.floor.reader.ReadStripe(manifest, stripe, archive.SelectAll)
+			whole, err = s.view.getArchiveReader(s.floor).ReadStripes(manifest, cutStripes(manifest, at)[:1], archive.SelectAll)
 		}
 		if err != nil {
 			return Group{}, err

@@ -208,6 +208,12 @@ func Open(options Options) (*Store, error) {
 			return Open(options)
 		}
 	}
+	if err == nil && s.onProblem == nil {
+		var hasSkipped bool
+		if hasSkipped, err = s.skipIfRequested(); hasSkipped && err == nil {
+			return Open(options)
+		}
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", options.Directory, err), s.closeFiles())
 	}
@@ -249,6 +255,9 @@ func (s *Store) closeFiles() error {
 	s.files.close()
 	return err
 }
+
+// GetSegmentBytes returns the log size at which a segment is sealed.
+func (s *Store) GetSegmentBytes() int64 { return s.segmentBytes }
 
 // Committed returns the live view of all appended groups.
 func (s *Store) Committed() View { return View{store: s, level: committedLevel} }

@@ -54,6 +54,7 @@ type archiver struct {
 	uploader uploader
 	verifier uploadVerifier
 	scrubber archiveScrubber
+	skipper  skipper
 	// raising and probing have the errors of their last jobs.
 	raising, probing jobQueue
 	nextProbe        time.Time
@@ -91,7 +92,7 @@ func (a *archiver) runJob(queue *jobQueue, job func() error, next func()) {
 
 func newArchiver(options *Options, log CheckpointLog) *archiver {
 	a := &archiver{Options: options, log: log}
-	a.uploader.archiver, a.verifier.archiver, a.scrubber.archiver = a, a, a
+	a.uploader.archiver, a.verifier.archiver, a.scrubber.archiver, a.skipper.archiver = a, a, a, a
 	a.scrubber.filler = gapFiller{Options: options, onFilled: a.scrubber.handleFilled}
 	return a
 }
@@ -111,6 +112,7 @@ func (a *archiver) runHeartbeat() {
 	a.uploader.advance()
 	a.verifier.advance()
 	a.scrubber.runHeartbeat()
+	a.skipper.runHeartbeat()
 	a.raiseFloor()
 	if now := a.Loop.Now(); !a.probing.isBusy && (a.probing.err != nil || !now.Before(a.nextProbe)) {
 		a.nextProbe = now.Add(probeInterval)
@@ -150,6 +152,10 @@ func (a *archiver) handleMessage(sender Neighbor, message wire.Message) error {
 		return a.verifier.handleOffer(sender, message)
 	case *wire.ArchiveVerdict:
 		a.uploader.handleVerdict(message)
+	case *wire.ArchiveQuery:
+		a.skipper.handleQuery(sender)
+	case *wire.ArchiveAnswer:
+		return a.skipper.handleAnswer(message)
 	case *wire.ArchiveDamage:
 		a.Archive.ReportDamage(message.Serial)
 	}

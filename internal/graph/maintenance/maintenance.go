@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -34,12 +35,13 @@ type Neighbor interface {
 
 // Options are the dependencies of the package's components.
 type Options struct {
-	Loop     eventloop.Loop
-	Store    *blockstore.Store
-	Registry *membership.Registry
-	Logger   *slog.Logger
-	Verifier block.Verifier
-	Random   *rand.Rand
+	Loop      eventloop.Loop
+	Store     *blockstore.Store
+	Registry  *membership.Registry
+	Logger    *slog.Logger
+	Finalized *protocol.Finalized
+	Verifier  block.Verifier
+	Random    *rand.Rand
 	// Archive is that of Store, or nil. With one, about WindowBytes of the graph stay local.
 	Archive     *archive.Archive
 	WindowBytes int64

@@ -19,6 +19,7 @@ func (r *Replica) createMaintainer() {
 		Random:        r.options.Random,
 		Archive:       r.options.Archive,
 		WindowBytes:   r.options.WindowBytes,
+		Finalized:     r.options.Finalized,
 		IsCatchingUp:  r.IsCatchingUp,
 		ListNeighbors: r.listMaintenanceNeighbors,
 		GetMeshRate:   r.table.GetMeshRate,

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -44,6 +45,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Store     *blockstore.Store
+	// Finalized is the organization's. It may be nil.
+	Finalized *protocol.Finalized
 	// Archive is that of Store, or nil. With one, about WindowBytes of the graph stay local.
 	Archive     *archive.Archive
 	WindowBytes int64

@@ -242,7 +242,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.server.HandleAncestorRequest(sender.link, message)
 	case *wire.AncestorReply:
 		return r.fetcher.HandleAncestorReply(sender.source, message, now)
-	case *wire.ArchiveOffer, *wire.ArchiveVerdict, *wire.ArchiveDamage:
+	case *wire.ArchiveOffer, *wire.ArchiveVerdict, *wire.ArchiveDamage, *wire.ArchiveQuery, *wire.ArchiveAnswer:
 		return r.maintainer.HandleArchiveMessage(maintenanceNeighbor{r, sender}, message)
 	case *wire.RestoreRequest:
 		r.maintainer.ServeRestore(maintenanceNeighbor{r, sender}, message)

@@ -33,6 +33,17 @@ type ArchiveVerdict struct {
 // ArchiveDamage tells the siblings, of which the leader repairs it, that a read of an archive segment has met damage.
 type ArchiveDamage struct{ Serial uint32 }
 
+// ArchiveQuery asks a sibling for an ArchiveAnswer, which it sends once its archive is long enough.
+type ArchiveQuery struct{}
+
+// ArchiveAnswer names a committed segment whose blocks the sender holds, and to which the receiver may skip.
+type ArchiveAnswer struct {
+	Checkpoint []byte
+	Serial     uint32
+}
+
+func (*ArchiveQuery) messageType() byte   { return typeArchiveQuery }
+func (*ArchiveAnswer) messageType() byte  { return typeArchiveAnswer }
 func (*ArchiveOffer) messageType() byte   { return typeArchiveOffer }
 func (*ArchiveVerdict) messageType() byte { return typeArchiveVerdict }
 func (*ArchiveDamage) messageType() byte  { return typeArchiveDamage }
@@ -48,5 +59,12 @@ func (m *ArchiveVerdict) code(c *codec) {
 }
 
 func (m *ArchiveDamage) code(c *codec) {
+	binenc.CodeNumber(&c.Codec, &m.Serial, math.MaxUint32, "serial")
+}
+
+func (*ArchiveQuery) code(*codec) {}
+
+func (m *ArchiveAnswer) code(c *codec) {
+	c.CodePrefixed(&m.Checkpoint, maxCheckpointBytes, "checkpoint length")
 	binenc.CodeNumber(&c.Codec, &m.Serial, math.MaxUint32, "serial")
 }

@@ -76,6 +76,8 @@ const (
 	typeArchiveOffer
 	typeArchiveVerdict
 	typeArchiveDamage
+	typeArchiveQuery
+	typeArchiveAnswer
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -119,6 +121,8 @@ var constructors = [...]func() Message{
 	typeFrontierAnswer:    func() Message { return new(FrontierAnswer) },
 	typeArchiveOffer:      func() Message { return new(ArchiveOffer) },
 	typeArchiveVerdict:    func() Message { return new(ArchiveVerdict) },
+	typeArchiveQuery:      func() Message { return new(ArchiveQuery) },
+	typeArchiveAnswer:     func() Message { return new(ArchiveAnswer) },
 	typeArchiveDamage:     func() Message { return new(ArchiveDamage) },
 	typeDurableHeads:      func() Message { return new(DurableHeads) },
 }

@@ -69,6 +69,8 @@ func listSampleMessages() []Message {
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&ArchiveOffer{Previous: []byte{1}, Next: []byte{2, 3}},
 		&ArchiveVerdict{Next: []byte{2, 3}, Result: ArchiveRefused},
+		&ArchiveQuery{},
+		&ArchiveAnswer{Checkpoint: []byte{4}, Serial: 5},
 		&ArchiveDamage{Serial: 7},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1, IsIncomplete: true},

@@ -177,7 +177,7 @@ func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Repli
 		}
 	}
 	r, err := replica.New(replica.Options{
-		Archive: options.Archive, WindowBytes: options.WindowBytes,
+		Archive: options.Archive, WindowBytes: options.WindowBytes, Finalized: c.Finalized,
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: c.Store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,

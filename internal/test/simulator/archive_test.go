@@ -11,16 +11,20 @@ import (
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/test/simulator/simnet"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestSeedsWithArchives(t *testing.T) {
-	var runCount, deletingRunCount atomic.Int64
+	var runCount, skipCount, deletingRunCount atomic.Int64
 	runSeeds(t, max(*seedCount/2, 1), func(t *testing.T, seed uint64) {
-		if runCount.Add(1); RunArchivedSeed(t, seed, getLog()).FloorSegmentCount > 0 {
+		result := RunArchivedSeed(t, seed, getLog())
+		skipCount.Add(int64(result.SkipCount))
+		if runCount.Add(1); result.FloorSegmentCount > 0 {
 			deletingRunCount.Add(1)
 		}
 	})
+	t.Logf("%d nodes have skipped to their archive", skipCount.Load())
 	t.Logf("a node has deleted local segments in %d of %d runs", deletingRunCount.Load(), runCount.Load())
 	if runCount.Load() >= 10 && 2*deletingRunCount.Load() < runCount.Load() {
 		t.Error("expected that in at least half of the runs")
@@ -248,4 +252,48 @@ func TestOldPointersOfOneRangeAreReadConcurrently(t *testing.T) {
 	) {
 		t.Errorf("a block with %d old pointers takes over the time of 10 requests", len(targets))
 	}
+}
+
+func TestEmptyOrOutdatedNodeSkipsToTheArchive(t *testing.T) {
+	t.Parallel()
+	const blockCount = 40_000
+	s := startScenario(t, Config{
+		OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{1}, HasArchives: true, SegmentBytes: 32 << 10,
+		Link: simnet.Options{BytesPerSecond: 200 << 10},
+	})
+	o, creator := s.Organizations[0], s.Organizations[1]
+	absent, replaced := o.Nodes[1], o.Nodes[2]
+	ranges, head := creator.signChain(blockCount)
+	loadRanges := func(part []block.Range) {
+		for _, holder := range []*Organization{o, s.Organizations[2]} {
+			holder.loadRanges(part)
+			holder.Start()
+		}
+	}
+	loadRanges(ranges[:len(ranges)/10])
+	s.Clock.RunFor(20 * time.Second)
+	oldDisk := o.SnapshotDisks().Disks[absent.peer.NodeIndex]
+	loadRanges(ranges[len(ranges)/10:])
+	s.Clock.RunFor(time.Minute)
+	for _, node := range []*Node{absent, replaced} {
+		if node.Kill(); node == replaced {
+			node.Wipe()
+		} else {
+			node.RollBack(oldDisk)
+		}
+		startBytes := node.countReceivedBytes()
+		node.Start()
+		s.WaitUntilReady()
+		if count := node.countReceivedBytes() - startBytes; node.skipCount != 1 || !node.IsExposing(head) ||
+			count > blockCount*len(block.Hash{})/2 {
+			t.Errorf("%v has skipped %d times, and received %d bytes for %d blocks", node, node.skipCount, count, blockCount)
+		}
+	}
+	absent.Kill()
+	absent.Start()
+	if s.Clock.RunFor(5 * time.Second); absent.skipCount != 1 {
+		t.Errorf("%v has dropped its window after a restart", absent)
+	}
+	o.appendAndWait(1)
+	s.CheckFinalState()
 }

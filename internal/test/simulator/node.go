@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -64,6 +65,8 @@ type Node struct {
 	isRemovalUnsynced bool
 	// outbidLossCount is the organization's sum of dataLossCount at the node's last cluster.ErrOutbid.
 	outbidLossCount int
+	// skipCount counts the reopenings for maintenance.ErrSkipping.
+	skipCount int
 	// processCount numbers the node's processes.
 	processCount uint64
 	// isFromBeforeRestore is set while the disk is one that a restore of all three nodes has discarded, and its node
@@ -275,6 +278,8 @@ func (n *Node) reopenLater(cause error) {
 	n.simulation.logf("%v has failed: %v", n, cause)
 	if errors.Is(cause, cluster.ErrOutbid) {
 		n.checkOutbid()
+	} else if errors.Is(cause, maintenance.ErrSkipping) {
+		n.skipCount++
 	} else if errors.Is(cause, cluster.ErrDiscarded) {
 		n.recordDiscard()
 	} else if !n.mayFail && !errors.Is(cause, cluster.ErrTruncating) {

@@ -19,6 +19,8 @@ type Result struct {
 	RecordCount   int
 	// FloorSegmentCount sums the archive segments that the nodes no longer have locally.
 	FloorSegmentCount uint32
+	// SkipCount counts the nodes that have skipped to their archive.
+	SkipCount int
 	// FaultCounts has the number of injected faults by name.
 	FaultCounts map[string]int
 }
@@ -85,6 +87,7 @@ func runSeed(reporter Reporter, variant Config) Result {
 	for _, organization := range s.Organizations {
 		result.RecordCount += len(organization.records)
 		for _, node := range organization.listRunning() {
+			result.SkipCount += min(node.skipCount, 1)
 			result.FloorSegmentCount += node.CountFloorSegments()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 )
@@ -43,7 +44,8 @@ func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	if closer.process != nil && closer.Core().Replica.IsBarred(remote.Member) {
 		return // updatePeers checks every conviction
 	}
-	if errors.Is(reason, cluster.ErrSuperseded) || cluster.IsRestartRequest(reason) {
+	if errors.Is(reason, cluster.ErrSuperseded) || cluster.IsRestartRequest(reason) ||
+		errors.Is(reason, maintenance.ErrSkipping) {
 		return // The link of a process outlives its power loss. checkSuperseded covers a process that runs.
 	}
 	if errors.Is(reason, cluster.ErrAbdicated) {

@@ -1,0 +1,200 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
+)
+
+const (
+	// MaxPrefetchCount blocks in different segments, with their manifests, fit the cache.
+	MaxPrefetchCount = 64
+	// maxTileGapBytes of other tiles are read between two needed ones, which takes less time than a request.
+	maxTileGapBytes = 256 << 10
+	// A lookup reads its whole stripe if denseMissCount of the last recentMissCount misses were in it.
+	denseMissCount, recentMissCount = 3, 8
+	// cachedEntryBytes is the memory of an entry besides its bodies.
+	cachedEntryBytes = 400
+)
+
+// getCacheKey includes what a tile's entries take from the manifest.
+func getCacheKey(manifest *Manifest, tile *Tile) block.Hash {
+	return sha256.Sum256(fmt.Appendf(slices.Clip(tile.hash[:]), "%d %d", manifest.Serial, tile.Number))
+}
+
+// readTiles returns the entries of each of tiles, which are in the manifest's order. Nearby tiles share a request, and
+// without usesCache its memory.
+func (r Reader) readTiles(manifest *Manifest, tiles []*Tile, usesCache bool) ([][]Entry, error) {
+	entries := make([][]Entry, len(tiles))
+	var batches [][]int
+	end := 0
+	for index, tile := range tiles {
+		if usesCache {
+			if entries[index], _ = r.archive.findCached(getCacheKey(manifest, tile)).([]Entry); entries[index] != nil {
+				continue
+			}
+		}
+		if len(batches) == 0 || tile.offset-end > maxTileGapBytes {
+			batches = append(batches, nil)
+		}
+		batches[len(batches)-1], end = append(batches[len(batches)-1], index), tile.offset+tile.length
+	}
+	if r.IsCacheOnly && len(batches) > 0 {
+		return nil, ErrNotCached
+	}
+	return entries, r.archive.runEach(len(batches), func(batchIndex int) error {
+		batch := batches[batchIndex]
+		start, last := tiles[batch[0]].offset, tiles[batch[len(batch)-1]]
+		data, err := r.archive.readBytes(manifest.Upload, tilesSuffix, start, last.offset+last.length-start)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			tile := tiles[batch[i]]
+			entries[batch[i]], err = r.decodeTile(manifest, tile, data[tile.offset-start:][:tile.length], usesCache)
+		}
+		return err
+	})
+}
+
+func (r Reader) decodeTile(manifest *Manifest, tile *Tile, data []byte, usesCache bool) ([]Entry, error) {
+	yield.ToPoller()
+	if err := r.archive.checkHash(manifest.Upload, tilesSuffix, tile.offset, data, tile.hash); err != nil {
+		return nil, err
+	}
+	if usesCache {
+		data = bytes.Clone(data)
+	}
+	entries, err := appendEntries(nil, manifest.Serial, tile, data)
+	if usesCache && err == nil {
+		r.archive.addCached(getCacheKey(manifest, tile), entries, len(data)+len(entries)*cachedEntryBytes)
+	}
+	return entries, err
+}
+
+func selectTiles(stripes []Stripe, isSelected func(*Tile) bool) (tiles []*Tile) {
+	for _, stripe := range stripes {
+		for i := range stripe.Tiles {
+			if isSelected(&stripe.Tiles[i]) {
+				tiles = append(tiles, &stripe.Tiles[i])
+			}
+		}
+	}
+	return tiles
+}
+
+// SelectAll is the argument of ReadStripes for whole stripes.
+func SelectAll(*Tile) bool { return true }
+
+// CountBytes returns the size of the stripe's selected tiles.
+func (s *Stripe) CountBytes(isSelected func(*Tile) bool) (byteCount int) {
+	for _, tile := range selectTiles([]Stripe{*s}, isSelected) {
+		byteCount += tile.length
+	}
+	return byteCount
+}
+
+// ReadStripes returns the entries of the selected tiles in consecutive stripes of manifest. They are sorted by
+// position, and each follows its parent. The caller must not modify their slices.
+func (r Reader) ReadStripes(manifest *Manifest, stripes []Stripe, isSelected func(*Tile) bool) ([]Entry, error) {
+	byTile, err := r.readTiles(manifest, selectTiles(stripes, isSelected), r.IsRepetitive)
+	if err != nil {
+		return nil, err
+	}
+	entries := slices.Concat(byTile...)
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
+	return entries, nil
+}
+
+// ReadIntactEntries returns the entries of all tiles that are not damaged.
+func (r Reader) ReadIntactEntries(manifest *Manifest) (entries []Entry, _ error) {
+	for _, stripe := range manifest.Stripes {
+		start := stripe.Tiles[0].offset
+		data, err := r.archive.readBytes(manifest.Upload, tilesSuffix, start, stripe.CountBytes(SelectAll))
+		for i := 0; i < len(stripe.Tiles) && err == nil; i++ {
+			tile := &stripe.Tiles[i]
+			if content := data[tile.offset-start:][:tile.length]; sha256.Sum256(content) == tile.hash {
+				entries, err = appendEntries(entries, manifest.Serial, tile, content)
+			}
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// lookUpTile returns the entries of the tile that holds the block at sequence, through the cache.
+func (r Reader) lookUpTile(manifest *Manifest, tile *Tile, stripeIndex int, sequence uint64) ([]Entry, error) {
+	if entries, isCached := r.archive.findCached(getCacheKey(manifest, tile)).([]Entry); isCached {
+		return entries, nil
+	}
+	tiles := []*Tile{tile}
+	switch {
+	case !r.IsRepetitive:
+	case sequence == tile.First: // The caller probably follows the branch.
+		tiles = selectTiles(manifest.Stripes[stripeIndex:], func(later *Tile) bool {
+			return later.BranchKey == tile.BranchKey && later.First >= tile.First
+		})
+		tiles = tiles[:min(len(tiles), maxConcurrentCount)]
+	case r.archive.recordMiss(manifest.Stripes[stripeIndex].End):
+		tiles = selectTiles(manifest.Stripes[stripeIndex:][:1], SelectAll)
+	}
+	entries, err := r.readTiles(manifest, tiles, true)
+	if errors.Is(err, ErrDamaged) && len(tiles) > 1 {
+		tiles = []*Tile{tile}
+		entries, err = r.readTiles(manifest, tiles, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries[slices.Index(tiles, tile)], nil
+}
+
+// recordMiss reports whether lookups are dense in the stripe that ends at a position.
+func (a *Archive) recordMiss(stripeEnd Position) (isDense bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	count := 0
+	copy(a.recentMisses[1:], a.recentMisses[:])
+	a.recentMisses[0] = stripeEnd
+	for _, end := range a.recentMisses {
+		if end == stripeEnd {
+			count++
+		}
+	}
+	return count >= denseMissCount
+}
+
+// Prefetch caches the tiles of main-branch blocks, with concurrent requests. The heads of an old frontier are in few
+// stripes, and take about one request each. It ignores the hashes of ids.
+func (r Reader) Prefetch(ids []block.ID) error {
+	bySerial := map[uint32][]block.ID{}
+	for _, id := range ids {
+		serial, err := r.FindMainSerial(id.Creator, id.Sequence)
+		if err != nil {
+			return err
+		}
+		bySerial[serial] = append(bySerial[serial], id)
+	}
+	serials := slices.Sorted(maps.Keys(bySerial))
+	return r.archive.runEach(len(serials), func(index int) error {
+		manifest, err := r.LoadManifest(serials[index])
+		if err != nil {
+			return err
+		}
+		var tiles []*Tile
+		for _, id := range bySerial[serials[index]] {
+			if tile, _ := manifest.findTile(BranchKey{id.Creator, MainBranch}, id.Sequence); tile != nil {
+				tiles = append(tiles, tile)
+			}
+		}
+		slices.SortFunc(tiles, func(a, b *Tile) int { return a.offset - b.offset })
+		_, err = r.readTiles(manifest, slices.Compact(tiles), true)
+		return err
+	})
+}

@@ -1,0 +1,101 @@
+package maintenance
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/archive"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// ErrSkipping is passed to Options.OnFailure so that the node opens its storage again, which then skips to the archive.
+var ErrSkipping = errors.New("the graph is far behind, and continues from the archive")
+
+// minFetchedSegmentCount applies to a window of only a few segments.
+const minFetchedSegmentCount = 2
+
+// skipper lets a node that is empty or far behind take the history from the archive, which two nodes have verified,
+// instead of fetching it. It asks each sibling once per link.
+type skipper struct {
+	*archiver
+	jobs jobQueue
+	// asked are the open links that have had a query, and queries the siblings that await an answer.
+	asked, queries []Neighbor
+	// target awaits its job, unless it is nil.
+	target *blockstore.SkipTarget
+}
+
+// countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
+// would each take a request.
+func (s *skipper) countFetchedSegments() uint32 {
+	return uint32(max(min(s.WindowBytes, minWindowBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
+}
+
+func (s *skipper) runHeartbeat() {
+	siblings, _ := s.ListNeighbors()
+	s.asked = slices.DeleteFunc(s.asked, Neighbor.IsClosed)
+	for _, sibling := range siblings {
+		if s.Finalized.Get() >= protocol.V5 && !slices.Contains(s.asked, sibling) {
+			s.asked = append(s.asked, sibling)
+			sibling.SendNow(&wire.ArchiveQuery{})
+		}
+	}
+	s.advance()
+}
+
+func (s *skipper) handleQuery(sender Neighbor) {
+	if s.queries = slices.DeleteFunc(s.queries, Neighbor.IsClosed); !slices.Contains(s.queries, sender) {
+		s.queries = append(s.queries, sender)
+	}
+	s.advance()
+}
+
+func (s *skipper) handleAnswer(answer *wire.ArchiveAnswer) error {
+	checkpoint, err := archive.DecodeCheckpoint(string(answer.Checkpoint))
+	if err == nil && answer.Serial > 0 && answer.Serial <= checkpoint.SegmentCount {
+		s.target = &blockstore.SkipTarget{Checkpoint: checkpoint, Serial: answer.Serial}
+		s.advance()
+	}
+	return err
+}
+
+func (s *skipper) advance() {
+	switch fetchedCount := s.countFetchedSegments(); {
+	case s.jobs.isBusy:
+	case s.target != nil:
+		target, isRequested := *s.target, false
+		s.target = nil
+		s.runJob(&s.jobs, func() (err error) {
+			isRequested, err = s.Store.RequestSkip(target, fetchedCount)
+			return err
+		}, func() {
+			if isRequested {
+				s.OnFailure(ErrSkipping)
+			} else {
+				s.advance()
+			}
+		})
+	case len(s.queries) > 0 && s.committed.SegmentCount > fetchedCount:
+		s.answerQueries(blockstore.SkipTarget{Checkpoint: s.committed, Serial: s.committed.SegmentCount - fetchedCount})
+	}
+}
+
+// answerQueries names only blocks that this node holds. After a restore, the archive can have own blocks whose
+// sequences were signed again.
+func (s *skipper) answerQueries(target blockstore.SkipTarget) {
+	queries, isHeld := s.queries, false
+	s.queries = nil
+	s.runJob(&s.jobs, func() (err error) {
+		isHeld, err = s.Store.HoldsArchivedBlocks(target)
+		return err
+	}, func() {
+		for _, sibling := range queries {
+			if isHeld && !sibling.IsClosed() {
+				sibling.SendNow(&wire.ArchiveAnswer{Checkpoint: []byte(target.Checkpoint.Encode()), Serial: target.Serial})
+			}
+		}
+		s.advance()
+	})
+}
