@@ -90,7 +90,8 @@ func createBucket(t testing.TB, endpoint string) (err error) {
 			break
 		}
 	}
-	if err == nil { // The first write allocates volumes, which can take longer than a node waits.
+	// From its first volume until 15 s after its start, the server delays writes, which a node would take for an outage.
+	for count := 0; count < 2 && err == nil; count++ {
 		input := &s3.PutObjectInput{Bucket: new(bucket), Key: new("first"), Body: strings.NewReader("first")}
 		_, err = client.PutObject(t.Context(), input)
 	}
