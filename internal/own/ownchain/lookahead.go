@@ -78,10 +78,7 @@ func (c *Chain) rebaseLookahead() error {
 // deriveItem is applyItem for the items whose block depends only on the previous block and on idempotency keys.
 func (c *Chain) deriveItem(item *storedItem) error {
 	ahead := &c.lookahead
-	if item.Kind == ItemDisclosure || item.Kind == ItemArchive {
-		return nil
-	}
-	if item.Kind == ItemDisclosure || item.Kind == ItemErasure {
+	if item.Kind == ItemDisclosure || item.Kind == ItemArchive || item.Kind == ItemErasure {
 		return nil
 	}
 	if !item.Kind.IsNewBlock() || item.Header.Credential != nil {
