@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Print what one append costs each node of a devnet whose nodes are pinned to one core each.
 
-Run it as root in a network namespace of its own. The nodes are printed by falling CPU time, so the leader comes first.
+Run it as root in a network namespace of its own. The leader is the node that sends the most segments.
 """
 
 import argparse
@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from typing import Any
 
 WARMUP_S = 2
+SYSTEM_CALLS = "epoll_pwait read write pwrite64 io_submit fdatasync newfstatat fstat futex nanosleep".split()
 
 
 def read_counters(node: dict[str, Any]) -> list[float]:
@@ -36,31 +37,51 @@ def read_counters(node: dict[str, Any]) -> list[float]:
     return [cpu, switches, segments, syncs]
 
 
-def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate: str) -> None:
+def list_profiles(options: argparse.Namespace, profile_path: str) -> list[str]:
+    """Return the profile of each client. With --each-node, each knows one endpoint."""
+    if not options.each_node:
+        return [profile_path]
+    with open(profile_path) as file:
+        text = file.read()
+    paths = []
+    for index, endpoint in enumerate(re.findall(r"https://[0-9.:a-z]+", text)):
+        paths.append(f"{profile_path}.{index}.toml")
+        with open(paths[-1], "w") as file:
+            file.write(re.sub(r"endpoints = \[[^]]*]", f"endpoints = ['{endpoint}']", text))
+    return paths
+
+
+def start_load(options: argparse.Namespace, profile_path: str, *arguments: str) -> subprocess.Popen[bytes]:
     command = ["taskset", "-c", str(options.first_core + 3), f"{options.binaries}/lacebench", "append", "--json"]
-    command += ["--poisson", "--rate", rate, "--profile", organization["profile"], "--verify-every", "1000"]
-    command += ["--duration", f"{options.duration}s"]
-    nodes = organization["nodes"]
-    large = [*command, "--rate", str(options.large_rate), "--payload-bytes", str(4 << 20), "--poisson=false"]
-    large_load = subprocess.Popen(large, stdout=subprocess.PIPE) if options.large_rate else None
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
-        time.sleep(WARMUP_S)
-        start, before = time.time(), [read_counters(node) for node in nodes]
-        commands = [options.attach.format(**node, index=index) for index, node in enumerate(nodes)]
-        attached = [subprocess.Popen(command, shell=True) for command in commands if command]
-        time.sleep(options.duration - 0.5)
-        elapsed, after = time.time() - start, [read_counters(node) for node in nodes]
-        result = json.loads(load.communicate()[0])
-        for process in attached:
-            process.wait()
-    count = result["appends_per_s"] * elapsed
-    pairs = zip(before, after, strict=True)
-    costs = sorted(([(b - a) / count for a, b in zip(*pair, strict=True)] for pair in pairs), reverse=True)
-    cells = " | ".join("{:4.0f} us {:5.2f} switches {:4.2f} segments {:4.2f} fsyncs".format(*cost) for cost in costs)
-    latency = result["ack_ms"]
-    print(f"{result['appends_per_s']:6.0f}/s p50 {latency['p50']:5.2f} p99 {latency['p99']:5.1f} | {cells}")
-    if large_load:
-        print("4 MiB records:", json.loads(large_load.communicate()[0])["ack_ms"])
+    command += ["--profile", profile_path, "--verify-every", "100000", "--duration", f"{options.duration}s"]
+    return subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE)
+
+
+def start_counting(options: argparse.Namespace, pid: int) -> subprocess.Popen[str]:
+    events = ",".join(f"syscalls:sys_enter_{name}" for name in SYSTEM_CALLS) + ",raw_syscalls:sys_enter"
+    command = ["perf", "stat", "-x,", "-e", events, "-p", str(pid), "--", "sleep", str(options.duration - 1)]
+    return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+
+
+def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate: int) -> None:
+    nodes, profiles = organization["nodes"], list_profiles(options, organization["profile"])
+    loads = [start_load(options, path, "--poisson", "--rate", str(rate // len(profiles))) for path in profiles]
+    time.sleep(WARMUP_S)
+    start, before = time.time(), [read_counters(node) for node in nodes]
+    counters = [start_counting(options, node["pid"]) for node in nodes if options.system_calls]
+    time.sleep(options.duration - 0.5)
+    elapsed, after = time.time() - start, [read_counters(node) for node in nodes]
+    results = [json.loads(load.communicate()[0]) for load in loads]
+    total_rate = sum(result["appends_per_s"] for result in results)
+    print(f"{total_rate:.0f}/s, p50 and p99 in ms:", [(each["ack_ms"]["p50"], each["ack_ms"]["p99"]) for each in results])
+    for index, pair in enumerate(zip(before, after, strict=True)):
+        cost = [(last - first) / (total_rate * elapsed) for first, last in zip(*pair, strict=True)]
+        line = "  {:4.0f} us {:5.2f} switches {:4.2f} segments {:4.2f} fsyncs".format(*cost)
+        for row in counters[index].communicate()[1].splitlines() if counters else []:
+            count, _, event = row.split(",")[:3]
+            name = event.partition("sys_enter_")[2] or "all"
+            line += f", {int(count) / (total_rate * (options.duration - 1)):.2f} {name}" if count != "0" else ""
+        print(line)
 
 
 @contextlib.contextmanager
@@ -86,10 +107,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", help="directory with lace and lacebench")
     parser.add_argument("first_core", type=int, help="first of four cores")
-    parser.add_argument("rates", nargs="+", help="appends per second; 0 is 256 closed-loop callers")
+    parser.add_argument("rates", nargs="+", type=int, help="appends per second; 0 is 256 closed-loop callers")
     parser.add_argument("--duration", type=int, default=5, help="seconds per rate")
-    parser.add_argument("--attach", default="", help="command to run for each node, with {pid}, {index}, {monitoring_url}")
-    parser.add_argument("--large-rate", type=int, default=0, help="4 MiB records per second, from another client")
+    parser.add_argument("--each-node", action="store_true", help="one client per node, each with a third of the rate")
+    parser.add_argument("--system-calls", action="store_true", help="count them with perf, which adds CPU time")
     options = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as directory, start_devnet(options, directory) as organization:
