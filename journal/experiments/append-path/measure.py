@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from typing import Any
 
 WARMUP_S = 2
-SYSTEM_CALLS = "epoll_pwait read write pwrite64 io_submit fdatasync newfstatat fstat futex nanosleep".split()
+SYSTEM_CALLS = "epoll_pwait read write pwrite64 io_submit fdatasync newfstatat newfstat futex nanosleep".split()
 
 
 def read_counters(node: dict[str, Any]) -> list[float]:
@@ -77,8 +77,7 @@ def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate
     for index, pair in enumerate(zip(before, after, strict=True)):
         cost = [(last - first) / (total_rate * elapsed) for first, last in zip(*pair, strict=True)]
         line = "  {:4.0f} us {:5.2f} switches {:4.2f} segments {:4.2f} fsyncs".format(*cost)
-        for row in counters[index].communicate()[1].splitlines() if counters else []:
-            count, _, event = row.split(",")[:3]
+        for count, event in re.findall(r"^(\d+),,([\w:]+)", counters[index].communicate()[1] if counters else "", re.M):
             name = event.partition("sys_enter_")[2] or "all"
             line += f", {int(count) / (total_rate * (options.duration - 1)):.2f} {name}" if count != "0" else ""
         print(line)
