@@ -15,8 +15,9 @@ type Loop interface {
 	Now() time.Time
 	// Post runs callback on the loop, after the callbacks posted before it.
 	Post(callback func())
-	// PostAfter runs callback on the loop once delay has passed.
-	PostAfter(delay time.Duration, callback func())
+	// PostAfter runs callback on the loop once delay has passed. Calling cancel on the loop before then saves the
+	// wake-up. A callback that is already due may still run.
+	PostAfter(delay time.Duration, callback func()) (cancel func())
 	// Offload runs job off the loop, concurrently with the loop and with other
 	// jobs, and then runs done, unless it is nil, on the loop. It is meant for fsync
 	// and for long computations. The caller bounds the number of jobs in flight.

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ type Runner struct {
 	queue  []func()
 	timers timerHeap
 	// alarm fires at the earliest of timers. The loop waits for it directly, because time.AfterFunc would start a
-	// goroutine, and wake a thread for it, only to wake the loop.
+	// goroutine, and wake a thread for it, only to wake the loop. Only the loop replaces it.
 	alarm     *time.Timer
 	isStopped bool
 	wakeup    chan struct{}
@@ -69,17 +70,39 @@ func (r *Runner) Post(callback func()) {
 }
 
 // PostAfter implements Loop.
-func (r *Runner) PostAfter(delay time.Duration, callback func()) {
+func (r *Runner) PostAfter(delay time.Duration, callback func()) (cancel func()) {
 	added := &timer{time.Now().Add(delay), callback}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isStopped {
-		return
+		return func() {}
 	}
 	heap.Push(&r.timers, added)
 	if r.timers[0] == added {
 		r.alarm.Reset(delay)
 	}
+	return func() { r.removeTimer(added) }
+}
+
+// removeTimer runs on the loop.
+func (r *Runner) removeTimer(removed *timer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.timers, removed)
+	if index < 0 {
+		return
+	}
+	heap.Remove(&r.timers, index)
+	if index > 0 {
+		return
+	}
+	// The runtime would still wake for an alarm that is stopped or postponed. It drops one when it adds another.
+	r.alarm.Stop()
+	delay := time.Hour
+	if len(r.timers) > 0 {
+		delay = time.Until(r.timers[0].dueAt)
+	}
+	r.alarm = time.NewTimer(delay)
 }
 
 // Offload implements Loop.
@@ -119,7 +142,7 @@ func (r *Runner) wake() {
 }
 
 func (r *Runner) run() {
-	defer r.alarm.Stop()
+	defer func() { r.alarm.Stop() }()
 	defer close(r.exited)
 	var batch []func()
 	var stepCount uint64

@@ -47,3 +47,27 @@ func TestRunnerNeverQueuesAJobBehindABlockedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestCanceledTimerDoesNotRunAndLaterOnesDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runner := eventloop.Start()
+		defer runner.Stop()
+		start := time.Now()
+		var runTimes []time.Duration
+		record := func() { runTimes = append(runTimes, time.Since(start)) }
+		runner.Post(func() {
+			runner.PostAfter(time.Second, record)()
+			cancelFirst, cancelThird := runner.PostAfter(time.Second, record), runner.PostAfter(3*time.Second, record)
+			runner.PostAfter(2*time.Second, record)
+			runner.PostAfter(4*time.Second, record)
+			cancelThird()
+			cancelFirst()
+			cancelFirst()
+		})
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if expected := []time.Duration{2 * time.Second, 4 * time.Second}; !slices.Equal(runTimes, expected) {
+			t.Errorf("the callbacks ran after %v, expected %v", runTimes, expected)
+		}
+	})
+}

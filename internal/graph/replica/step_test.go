@@ -49,9 +49,10 @@ func (l *manualLoop) Offload(job, done func()) {
 	}
 }
 
-func (l *manualLoop) PostAfter(delay time.Duration, callback func()) {
+func (l *manualLoop) PostAfter(delay time.Duration, callback func()) (cancel func()) {
 	due := l.now.Add(delay).UnixMilli() + 1
 	l.timers[due] = append(l.timers[due], callback)
+	return func() {}
 }
 
 func (l *manualLoop) runFor(milliseconds int) {

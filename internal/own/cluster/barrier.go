@@ -31,6 +31,8 @@ type barriers struct {
 	queued, asking, applying []barrier
 	round                    uint64
 	askedTick                uint64
+	// cancelHedge, unless it is nil, ends the timer of the latest round.
+	cancelHedge func()
 }
 
 type barrier struct {
@@ -82,7 +84,7 @@ func (b *barriers) startRound() {
 		return
 	}
 	b.siblings.getOther(batched).send(&clusterwire.BarrierQuery{Round: round})
-	b.Executor.Schedule(b.batcher.getHedgeDelay(), func() error {
+	b.cancelHedge = b.Executor.Schedule(b.batcher.getHedgeDelay(), func() error {
 		if b.round == round && len(b.asking) > 0 {
 			b.query()
 		}
@@ -131,6 +133,9 @@ func (b *barriers) handleAnswer(answer *clusterwire.BarrierAnswer) {
 		index = b.getReadIndex()
 	} else if index == 0 {
 		return
+	}
+	if b.cancelHedge != nil {
+		b.cancelHedge()
 	}
 	var passed []barrier
 	for _, waiting := range b.asking {

@@ -32,8 +32,9 @@ type batcher struct {
 	// commitLatency is the smoothed time from proposing an entry to its commit.
 	commitLatency time.Duration
 	// proposals are the leader's uncommitted entries, in order.
-	proposals        []timedProposal
-	isHedgeScheduled bool
+	proposals []timedProposal
+	// cancelHedge is nil unless a timer watches them.
+	cancelHedge func()
 }
 
 type timedProposal struct {
@@ -81,10 +82,14 @@ func (b *batcher) recordProposal(index uint64) {
 
 func (b *batcher) recordCommit() {
 	const smoothing = 16
+	uncommittedCount := len(b.proposals)
 	for len(b.proposals) > 0 && b.proposals[0].index <= b.consensus.commit {
 		latency := min(b.Executor.Now().Sub(b.proposals[0].at), maxHedgeDelay)
 		b.commitLatency += (latency - b.commitLatency) / smoothing
 		b.proposals = b.proposals[1:]
+	}
+	if len(b.proposals) < uncommittedCount && b.cancelHedge != nil {
+		b.watchNextProposal()
 	}
 }
 
@@ -118,19 +123,26 @@ func (b *batcher) scheduleHedge() bool {
 		return true
 	}
 	delay := b.proposals[0].at.Add(b.getHedgeDelay()).Sub(b.Executor.Now())
-	if delay > 0 && !b.isHedgeScheduled {
-		b.isHedgeScheduled = true
-		b.Executor.Schedule(delay, b.hedge)
+	if delay > 0 && b.cancelHedge == nil {
+		b.cancelHedge = b.Executor.Schedule(delay, b.hedge)
 	}
 	return delay > 0
 }
 
 func (b *batcher) hedge() error {
-	b.isHedgeScheduled = false
+	b.watchNextProposal()
+	return nil
+}
+
+// watchNextProposal replaces the timer, or sends the deferred entries if their commit is late.
+func (b *batcher) watchNextProposal() {
+	if b.cancelHedge != nil {
+		b.cancelHedge()
+		b.cancelHedge = nil
+	}
 	if !b.scheduleHedge() {
 		b.flushEntries()
 	}
-	return nil
 }
 
 func (b *batcher) flushEntries() {

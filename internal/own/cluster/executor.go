@@ -109,9 +109,9 @@ func (e *Executor) visitFrom(first, count int, visit func(index int) error, done
 	return done()
 }
 
-// Schedule runs callback on the loop after delay.
-func (e *Executor) Schedule(delay time.Duration, callback func() error) {
-	e.loop.PostAfter(delay, e.bind(callback))
+// Schedule runs callback on the loop after delay. cancel is that of eventloop.Loop.PostAfter.
+func (e *Executor) Schedule(delay time.Duration, callback func() error) (cancel func()) {
+	return e.loop.PostAfter(delay, e.bind(callback))
 }
 
 // NewTrigger returns a trigger that runs callback at most once per interval.

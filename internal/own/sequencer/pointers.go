@@ -47,6 +47,7 @@ type pointerQuery struct {
 	answered, everAnswered uint8
 	delay                  time.Duration
 	startedAt              time.Time
+	cancelRepeat           func()
 	isRepeated             bool
 	done                   func(errs []error) error
 }
@@ -96,7 +97,7 @@ func (p *pointerChecker) askSiblings(query *pointerQuery, areDurable []bool) err
 		p.node.Broadcast(&query.PointerQuery)
 	}
 	delay := max(query.delay, hedgeDelay)
-	p.executor.Schedule(delay, func() error { return p.repeatQuery(query) })
+	query.cancelRepeat = p.executor.Schedule(delay, func() error { return p.repeatQuery(query) })
 	query.delay, query.isRepeated = min(2*delay, maxPointerDelay), true
 	return nil
 }
@@ -219,6 +220,9 @@ func (p *pointerChecker) finishIfDecided(query *pointerQuery) error {
 
 func (p *pointerChecker) finish(query *pointerQuery) error {
 	delete(p.queries, query.Serial)
+	if query.cancelRepeat != nil {
+		query.cancelRepeat()
+	}
 	errs := make([]error, len(query.IDs))
 	for i, id := range query.IDs {
 		switch holders := &query.holders[i]; {

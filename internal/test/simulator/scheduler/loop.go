@@ -60,8 +60,14 @@ func (l *Loop) Post(callback func()) {
 }
 
 // PostAfter implements eventloop.Loop.
-func (l *Loop) PostAfter(delay time.Duration, callback func()) {
-	l.scheduler.Schedule(l.GetClockLead()+delay, func() { l.Post(callback) })
+func (l *Loop) PostAfter(delay time.Duration, callback func()) (cancel func()) {
+	isCanceled := false
+	l.scheduler.Schedule(l.GetClockLead()+delay, func() {
+		if !isCanceled {
+			l.Post(callback)
+		}
+	})
+	return func() { isCanceled = true }
 }
 
 // Offload implements eventloop.Loop. The job runs atomically.
