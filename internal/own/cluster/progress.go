@@ -46,8 +46,9 @@ func (p *progressExchange) send() {
 		durable, commit := p.getDurableIndex(peer), p.consensus.commit
 		awaited, sent := peer.follower.awaitedIndex, peer.follower.sentProgress
 		// A follower needs no commit index for entries that it and the leader have both synced.
-		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex &&
-			(commit > sent.DurableIndex || commit > p.consensus.getProgress(peer).Match)
+		needed := min(awaited, commit)
+		isCommitDue := needed > sent.CommitIndex &&
+			(needed > sent.DurableIndex || needed > p.consensus.getProgress(peer).Match)
 		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
 		if isCommitDue || isDurableDue {
 			peer.send(p.announce(peer))

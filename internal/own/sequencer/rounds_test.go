@@ -26,14 +26,14 @@ func (c *cluster) startSites() {
 	c.appendSteadily(c.findLeader(), 50)
 }
 
-// measureAppends returns the longest of 100 appends, and the frames per append beyond those of an idle cluster.
-func (n *node) measureAppends() (longest time.Duration, framesPerAppend float64) {
+// measureAppends returns the longest of 100 appends at origins in turn, and the frames per append beyond those of an
+// idle cluster.
+func (c *cluster) measureAppends(origins ...*node) (longest time.Duration, framesPerAppend float64) {
 	const appendCount = 100
-	c := n.cluster
 	start, firstFrameCount := c.clock.Elapsed(), c.frameCount
-	for range appendCount {
+	for index := range appendCount {
 		appendStart := c.clock.Elapsed()
-		n.appendRecords(1)
+		origins[index%len(origins)].appendRecords(1)
 		longest = max(longest, c.clock.Elapsed()-appendStart)
 	}
 	lastFrameCount := c.frameCount
@@ -51,10 +51,20 @@ func TestAppendAtAnyNodeTakesOneRoundTripAndOneFsync(t *testing.T) {
 		}
 		// The write of an entry that the leader has deferred can be under way.
 		const expected = siteRoundTrip + 2*siteSyncTime + siteSyncTime/2 // The last is the job that signs the receipt.
-		if longest, frames := each.measureAppends(); longest > expected || frames > expectedFrames+0.2 {
+		if longest, frames := c.measureAppends(each); longest > expected || frames > expectedFrames+0.2 {
 			t.Errorf("an append at node %d takes up to %v and %.2f frames, expected %v and %v",
 				each.peer.NodeIndex, longest, frames, expected, expectedFrames)
 		}
+	}
+}
+
+func TestAppendsAtBothFollowersInTurnTakeNoMoreFrames(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startSites()
+	_, first, second := c.getRoles()
+	_, expected := c.measureAppends(first)
+	if _, frames := c.measureAppends(first, second); frames > expected+0.2 {
+		t.Errorf("an append takes %.2f frames, expected %.2f", frames, expected)
 	}
 }
 
@@ -65,7 +75,7 @@ func TestAppendBesideANodeOfThePreviousReleaseTakesTwoRoundTrips(t *testing.T) {
 		c.startSites()
 		for _, each := range c.nodes {
 			const expected = 2*siteRoundTrip + 3*siteSyncTime
-			if longest, _ := each.measureAppends(); longest > expected {
+			if longest, _ := c.measureAppends(each); longest > expected {
 				t.Errorf("an append at node %d beside node %d takes up to %v, expected %v",
 					each.peer.NodeIndex, releasedIndex, longest, expected)
 			}

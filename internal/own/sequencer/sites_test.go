@@ -111,7 +111,7 @@ func TestPlannedStopOfTheLoneNodeHardlyDelaysAppends(t *testing.T) {
 	for leaderIndex := range 3 {
 		c := startTwoSites(t, 1, leaderIndex, false)
 		c.nodes[2].Resign(func() { c.clock.Schedule(0, c.nodes[2].kill) })
-		if longest, _ := c.nodes[0].measureAppends(); longest > 300*time.Millisecond || c.nodes[2].isRunning {
+		if longest, _ := c.measureAppends(c.nodes[0]); longest > 300*time.Millisecond || c.nodes[2].isRunning {
 			t.Errorf("with leader %d, an append takes %v, expected at most 300 ms", leaderIndex, longest)
 		}
 	}
@@ -145,7 +145,7 @@ func TestAppendWithSitesTakesNoFurtherRoundTripBetweenThem(t *testing.T) {
 			if leaderIndex != 2 && member != c.nodes[2] && member != c.nodes[leaderIndex] {
 				expected *= 2
 			}
-			if longest, _ := member.measureAppends(); longest > expected+siteRoundTrip/2 {
+			if longest, _ := c.measureAppends(member); longest > expected+siteRoundTrip/2 {
 				t.Errorf("with leader %d, node %d takes %v, expected %v", leaderIndex, member.peer.NodeIndex, longest, expected)
 			}
 		}
