@@ -119,7 +119,7 @@ func (b *barriers) handleQuery(peer *sibling, query *clusterwire.BarrierQuery) {
 	answer := &clusterwire.BarrierAnswer{Round: query.Round, Term: b.consensus.term}
 	if b.consensus.isLeader() {
 		answer.Index = b.getReadIndex()
-		peer.follower.awaitedIndex = max(peer.follower.awaitedIndex, answer.Index)
+		peer.follower.await(answer.Index)
 	}
 	peer.send(answer)
 }

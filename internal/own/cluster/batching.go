@@ -11,6 +11,8 @@ import (
 const (
 	// maxBatchedBytes is the size from which deferred entries amortize their packet and fsync.
 	maxBatchedBytes = 64 << 10
+	// maxShortSync bounds what an append at a follower waits to save a packet. See journal/append-path.md.
+	maxShortSync = 1500 * time.Microsecond
 	// An answer is late after hedgeFactor times the usual commit latency, within these bounds.
 	hedgeFactor   = 2
 	minHedgeDelay = 2 * time.Millisecond
@@ -110,11 +112,13 @@ func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
 	if len(other.follower.staging.stages) > 0 {
 		return false // Its entries may wait for a content.
 	}
-	isOtherAwaiting := other.follower.awaitedIndex >= entries[len(entries)-1].GetIndex()
-	if peer.follower.awaitedIndex >= entries[0].GetIndex() || peer != b.batchedFollower && !isOtherAwaiting {
-		return false
+	first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
+	if peer.follower.awaitedIndex >= first {
+		// That follower needs the leader's progress too, whose packet costs more than the wait for a short fsync.
+		isSyncShort := b.consensus.writeLatency <= min(peer.link.RoundTrip(), maxShortSync)
+		return isSyncShort && last > b.Log.Durable().Index && b.scheduleHedge()
 	}
-	return b.scheduleHedge()
+	return (peer == b.batchedFollower || other.follower.awaitedIndex >= last) && b.scheduleHedge()
 }
 
 // scheduleHedge watches the oldest uncommitted entry, and reports false if it is late already.

@@ -57,8 +57,9 @@ type consensus struct {
 
 // followerState is the leader's view of a sibling on the current link.
 type followerState struct {
-	// awaitedIndex is the last entry that a request at the sibling waits for.
-	awaitedIndex uint64
+	// awaitedIndex is the last entry that a request at the sibling waits for, and firstAwaitedIndex the first of which it
+	// has had no progress.
+	awaitedIndex, firstAwaitedIndex uint64
 	// heldIndex is the last acknowledged entry that siteGate hides from Raft, or 0.
 	heldIndex    uint64
 	sentProgress clusterwire.Progress

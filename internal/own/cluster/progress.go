@@ -28,8 +28,14 @@ type progressExchange struct {
 
 // AnnounceEntry makes the leader report progress to a follower at once, until the entry at index is committed.
 func (n *Node) AnnounceEntry(nodeIndex int, index uint64) {
-	follower := &n.siblings.get(nodeIndex).follower
-	follower.awaitedIndex = max(follower.awaitedIndex, index)
+	n.siblings.get(nodeIndex).follower.await(index)
+}
+
+func (f *followerState) await(index uint64) {
+	if f.awaitedIndex <= max(f.sentProgress.DurableIndex, f.sentProgress.CommitIndex) || index < f.firstAwaitedIndex {
+		f.firstAwaitedIndex = index
+	}
+	f.awaitedIndex = max(f.awaitedIndex, index)
 }
 
 // GetAwaitedIndex returns the last entry that a request at a follower of this node has waited for, or 0.
@@ -50,7 +56,7 @@ func (p *progressExchange) send() {
 		isCommitDue := needed > sent.CommitIndex &&
 			(needed > sent.DurableIndex || needed > p.consensus.getProgress(peer).Match)
 		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
-		if isCommitDue || isDurableDue {
+		if (isCommitDue || isDurableDue) && max(durable, commit) >= peer.follower.firstAwaitedIndex {
 			peer.send(p.announce(peer))
 		}
 	}

@@ -58,6 +58,19 @@ func TestAppendAtAnyNodeTakesOneRoundTripAndOneFsync(t *testing.T) {
 	}
 }
 
+func TestEntryOfAFollowerSharesThePacketOfAShortFsync(t *testing.T) {
+	const syncTime = time.Millisecond
+	c := newCluster(t, 1)
+	c.startSites()
+	leader, follower, _ := c.getRoles()
+	leader.setSyncDuration(syncTime)
+	c.appendSteadily(leader, 50)
+	const expected = siteRoundTrip + syncTime + 2*siteSyncTime + siteSyncTime/2
+	if longest, frames := c.measureAppends(follower); longest > expected || frames > 3.2 {
+		t.Errorf("an append takes up to %v and %.2f frames, expected %v and 3", longest, frames, expected)
+	}
+}
+
 func TestAppendsAtBothFollowersInTurnTakeNoMoreFrames(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startSites()
