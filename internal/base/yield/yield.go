@@ -13,11 +13,14 @@ import (
 // minInterval keeps the yields, of 1 to 5 µs each, below 2% of the computation.
 const minInterval = 300 * time.Microsecond
 
+// maxInterval is two of the runtime's time slices.
+const maxInterval = 20 * time.Millisecond
+
 var (
 	isEnabled atomic.Bool
 	startedAt = time.Now()
-	// yieldedAt is the time since startedAt at which the last yield ended.
-	yieldedAt atomic.Int64
+	// dueAt is the time since startedAt before which no goroutine yields.
+	dueAt atomic.Int64
 	getWaiter = sync.OnceValue(newWaiter)
 )
 
@@ -27,10 +30,16 @@ func SetEnabled(hasOneP bool) { isEnabled.Store(hasOneP) }
 // ToPoller runs the goroutines that wait for a ready descriptor, unless that has just happened. The caller must hold
 // no lock that they need.
 func ToPoller() {
-	if !isEnabled.Load() || time.Since(startedAt)-time.Duration(yieldedAt.Load()) < minInterval {
+	if !isEnabled.Load() {
+		return
+	}
+	start := time.Since(startedAt)
+	if start < time.Duration(dueAt.Load()) {
 		return
 	}
 	getWaiter()()
 	runtime.Gosched() // The poller may have put this goroutine before the others.
-	yieldedAt.Store(int64(time.Since(startedAt)))
+	// Goroutines that never yield take whole time slices, so the caller gets as long as they have had.
+	end := time.Since(startedAt)
+	dueAt.Store(int64(end + min(max(end-start, minInterval), maxInterval)))
 }

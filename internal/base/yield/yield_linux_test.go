@@ -34,7 +34,7 @@ func TestReaderOfAReadyDescriptorRunsBeforeTheYieldReturns(t *testing.T) {
 		if _, err := writer.Write([]byte{1}); err != nil {
 			t.Fatal(err)
 		}
-		yieldedAt.Add(-int64(minInterval))
+		dueAt.Store(0)
 		if ToPoller(); readCount.Load() > earlierCount {
 			promptCount++
 		}
@@ -44,12 +44,33 @@ func TestReaderOfAReadyDescriptorRunsBeforeTheYieldReturns(t *testing.T) {
 	}
 }
 
+func TestCallerThatHasWaitedForATimeSliceDoesNotYieldAtOnceAgain(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	SetEnabled(true)
+	defer SetEnabled(false)
+	const workTime = 5 * time.Millisecond
+	var endedAt atomic.Int64
+	go func() {
+		for start := time.Now(); time.Since(start) < workTime; {
+			endedAt.Store(int64(time.Since(startedAt)))
+		}
+	}()
+	dueAt.Store(0)
+	start := time.Since(startedAt)
+	ToPoller()
+	// A preemption can have started the other goroutine earlier, or have resumed this one before its end.
+	waitTime := min(time.Duration(endedAt.Load())-start, workTime)
+	if interval := time.Duration(dueAt.Load()) - start - waitTime; interval < waitTime {
+		t.Errorf("after a wait of %v the next yield is due in %v, expected as long", waitTime, interval)
+	}
+}
+
 func BenchmarkToPoller(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	SetEnabled(true)
 	defer SetEnabled(false)
 	for b.Loop() {
-		yieldedAt.Add(-int64(time.Second))
+		dueAt.Store(0)
 		ToPoller()
 	}
 }
