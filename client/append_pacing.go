@@ -6,16 +6,18 @@ import (
 )
 
 const (
-	// A node pays far more for a batch than for a record, so the interval between batches grows with the rate: by
-	// intervalPerRecord for each record of the last rateWindow, which is 1 ms at 150 records/s, up to maxRateInterval.
-	// See journal/append-rounds.md.
-	rateWindow        = 100 * time.Millisecond
-	intervalPerRecord = 65 * time.Microsecond
-	maxRateInterval   = 10 * time.Millisecond
+	// A node pays far more for a batch than for a record. So from 500 records/s, where a short wait fills a batch, the
+	// interval between batches grows by intervalPerRecord for each further record of the last rateWindow, up to
+	// maxRateInterval. See journal/append-rounds.md and journal/append-path.md.
+	rateWindow         = 100 * time.Millisecond
+	unpacedRecordCount = 50
+	intervalPerRecord  = 100 * time.Microsecond
+	maxRateInterval    = 10 * time.Millisecond
 	// While a batch is unanswered, the next also waits for half of what the node's recent response time exceeds its
-	// lowest, within these bounds. So a node that slows down gets fewer packets, but one with distant siblings does not.
-	minOverlapInterval = 2 * time.Millisecond
+	// lowest. So a node that slows down gets fewer packets, but one with distant siblings does not.
 	maxOverlapInterval = 40 * time.Millisecond
+	// minInterval is the resolution of the runtime's timers.
+	minInterval = time.Millisecond
 )
 
 // sendPacer decides how long a small batch waits for further records.
@@ -60,10 +62,13 @@ func (p *sendPacer) isComplete() bool {
 
 // getDelay returns how long the next batch still waits. isOverlapping reports that an earlier one is unanswered.
 func (p *sendPacer) getDelay(isOverlapping bool, now time.Time) time.Duration {
-	interval := min(time.Duration(p.previous.recordCount)*intervalPerRecord, maxRateInterval)
+	interval := min(time.Duration(p.previous.recordCount-unpacedRecordCount)*intervalPerRecord, maxRateInterval)
 	if isOverlapping {
-		interval = max(interval, min(max(p.excessTime/2, minOverlapInterval), maxOverlapInterval))
+		interval = max(interval, min(p.excessTime/2, maxOverlapInterval))
 	} else if p.isComplete() {
+		return 0
+	}
+	if interval < minInterval {
 		return 0
 	}
 	return interval - now.Sub(p.lastSentAt)

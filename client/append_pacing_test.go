@@ -25,8 +25,8 @@ func countBatches(gap time.Duration) (batchCount int) {
 }
 
 func TestBatchesGrowWithTheRate(t *testing.T) {
-	if count := countBatches(5 * time.Millisecond); count != 200 {
-		t.Errorf("200 records/s took %d batches/s, expected one each", count)
+	if count := countBatches(2 * time.Millisecond); count != 500 {
+		t.Errorf("500 records/s took %d batches/s, expected one each", count)
 	}
 	if count := countBatches(500 * time.Microsecond); count != 100 {
 		t.Errorf("2,000 records/s took %d batches/s, expected 100", count)
@@ -54,7 +54,7 @@ func TestCallersThatAreAllWaitingAreNotDelayed(t *testing.T) {
 func TestOverlappingBatchWaitsForASlowNodeButNotForADistantOne(t *testing.T) {
 	var pacer sendPacer
 	for _, phase := range []struct{ responseTime, expectedDelay time.Duration }{
-		{30 * time.Millisecond, minOverlapInterval}, {50 * time.Millisecond, 10 * time.Millisecond},
+		{30 * time.Millisecond, 0}, {50 * time.Millisecond, 10 * time.Millisecond},
 	} {
 		for range 200 {
 			pacer.recordResponseTime(phase.responseTime)

@@ -160,7 +160,7 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 }
 
 func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServiceStreamAppendClientStream) {
-	timer := time.AfterFunc(minOverlapInterval, s.wakeSender)
+	timer := time.AfterFunc(minInterval, s.wakeSender)
 	defer timer.Stop()
 	for {
 		request, delay := s.takeUnsent()
