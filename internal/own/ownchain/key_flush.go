@@ -98,8 +98,11 @@ func (f *keyFlush) writePage() error {
 	}
 	page.changedEnd = 0
 	f.census.pageCounts[first/keyPageSlots] = page.countKeys(f.census.lastSequence)
-	for run := page.firstSlot; run < page.firstSlot+keyPageSlots && f.table.getFilter(run) != nil; run += probeSlots {
-		f.table.getFilter(run).Store(computeFilter(page.getSlots(run, probeSlots)))
+	if f.table.getFilter(page.firstSlot) == nil {
+		return nil
+	}
+	for run, filter := range computeFilters(page) {
+		f.table.getFilter(page.firstSlot + uint64(run)*probeSlots).Store(filter)
 	}
 	return nil
 }

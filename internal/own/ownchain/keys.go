@@ -14,7 +14,7 @@ const (
 	keySlotBytes = 32
 	// probeSlots is the length of a run: the slots that one step of a probe covers.
 	probeSlots = 8
-	// maxFilteredSlots covers the first 2.8 million keys with at most 3 MiB of filters.
+	// maxFilteredSlots covers the first 2.8 million keys with at most 6 MiB of filters.
 	maxFilteredSlots = 6 << 20
 	// unusedSequence marks an unused slot, which is written like any other so that zeros are never one.
 	unusedSequence = math.MaxUint64
@@ -43,7 +43,7 @@ type keyTable struct {
 	writtenEnd uint64
 	// filters has a Bloom filter for each run of probeSlots slots, or 0 if the run
 	// has not been read yet. It saves the reads for most new keys.
-	filters []atomic.Uint32
+	filters []atomic.Uint64
 	// lookupPage is the buffer of find.
 	lookupPage keyPage
 }
@@ -59,25 +59,34 @@ func (g keyGeneration) getRun(digest KeyDigest, distance uint64) uint64 {
 }
 
 // getFilterBits includes bit 0, which marks a filter as known.
-func getFilterBits(digest KeyDigest) uint32 { return 1 | 2<<(digest[8]%31) | 2<<(digest[9]%31) }
+func getFilterBits(digest KeyDigest) uint64 {
+	return 1 | 2<<(digest[8]%63) | 2<<(digest[9]%63) | 2<<(digest[10]%63)
+}
 
-// computeFilter passes every key if the run is full, because a probe then continues.
-func computeFilter(slots []byte) uint32 {
-	filter := uint32(1)
-	for ; len(slots) > 0; slots = slots[keySlotBytes:] {
-		if getKeySequence(slots) == unusedSequence {
-			return filter
+// computeFilters returns the filter of each run of page. A probe continues after a full run, so that one also passes
+// what the next does, or every key at the end of the page.
+func computeFilters(page *keyPage) (filters [keyPageSlots / probeSlots]uint64) {
+	filter := uint64(math.MaxUint64)
+	for run := len(filters) - 1; run >= 0; run-- {
+		var own uint64 = 1
+		slots := page.getSlots(page.firstSlot+uint64(run)*probeSlots, probeSlots)
+		for ; len(slots) > 0 && getKeySequence(slots) != unusedSequence; slots = slots[keySlotBytes:] {
+			own |= getFilterBits(KeyDigest(slots))
 		}
-		filter |= getFilterBits(KeyDigest(slots))
+		if len(slots) > 0 {
+			filter = 0
+		}
+		filter |= own
+		filters[run] = filter
 	}
-	return math.MaxUint32
+	return filters
 }
 
 // growFilters covers the hash tables in use. No flush may be running.
 func (t *keyTable) growFilters() {
 	if count := int(min(t.layout.getSlotEnd(t.getCount()), maxFilteredSlots) / probeSlots); count > len(t.filters) {
 		previous := t.filters
-		t.filters = make([]atomic.Uint32, count)
+		t.filters = make([]atomic.Uint64, count)
 		for i := range previous {
 			t.filters[i].Store(previous[i].Load())
 		}
@@ -85,7 +94,7 @@ func (t *keyTable) growFilters() {
 }
 
 // getFilter returns the filter of the run that includes slot, or nil.
-func (t *keyTable) getFilter(slot uint64) *atomic.Uint32 {
+func (t *keyTable) getFilter(slot uint64) *atomic.Uint64 {
 	if index := slot / probeSlots; index < uint64(len(t.filters)) {
 		return &t.filters[index]
 	}
@@ -131,9 +140,11 @@ func (t *keyTable) readLookupPage(firstSlot uint64) (*keyPage, error) {
 	if err := t.census.readPage(t.file, firstSlot, page); err != nil {
 		return nil, err
 	}
-	for first := firstSlot; first < firstSlot+keyPageSlots && t.getFilter(first) != nil; first += probeSlots {
-		// A flush may have stored a newer one.
-		t.getFilter(first).CompareAndSwap(0, computeFilter(page.getSlots(first, probeSlots)))
+	if t.getFilter(firstSlot) == nil {
+		return page, nil
+	}
+	for run, filter := range computeFilters(page) {
+		t.getFilter(firstSlot+uint64(run)*probeSlots).CompareAndSwap(0, filter) // A flush may have stored a newer one.
 	}
 	return page, nil
 }

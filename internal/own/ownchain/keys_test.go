@@ -7,8 +7,39 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
+
+func TestFiltersPassEveryStoredKeyAndFewOthers(t *testing.T) {
+	const keyCount = 33_000 // The second hash table is then half full, so many runs overflow.
+	disk := simdisk.New(1)
+	keys, random := &testnetwork.Must(Open(getOptions(disk.FS()))).keys, rand.NewChaCha8([32]byte{})
+	digests := make([]KeyDigest, 2*keyCount)
+	for index := range digests {
+		_, _ = random.Read(digests[index][:])
+	}
+	for index, digest := range digests[:keyCount] {
+		sequence := uint64(index + 1)
+		if keys.add(digest, sequence); sequence%1000 == 0 {
+			flush := keys.beginFlush(sequence, sequence)
+			requireNoError(t, flush.run())
+			keys.endFlush(flush.census)
+		}
+	}
+	for index, digest := range digests[:keyCount] {
+		if sequence := testnetwork.Must(keys.find(digest, 0, keyCount)); sequence != uint64(index+1) {
+			t.Fatalf("key %d has sequence %d", index+1, sequence)
+		}
+	}
+	earlierBytes := disk.GetReadBytes()
+	for _, digest := range digests[keyCount:] {
+		testnetwork.Must(keys.find(digest, 0, keyCount))
+	}
+	if pageCount := (disk.GetReadBytes() - earlierBytes) / (keyPageSlots * keySlotBytes); pageCount > keyCount/20 {
+		t.Errorf("%d unused keys have read %d pages, expected at most 5%%", keyCount, pageCount)
+	}
+}
 
 // BenchmarkNewKey reports what an unused idempotency key costs beside storedCount others: its lookup, and its share of
 // a checkpoint.
