@@ -20,7 +20,7 @@ var (
 	isEnabled atomic.Bool
 	startedAt = time.Now()
 	// dueAt is the time since startedAt before which no goroutine yields.
-	dueAt atomic.Int64
+	dueAt     atomic.Int64
 	getWaiter = sync.OnceValue(newWaiter)
 )
 
