@@ -18,7 +18,18 @@ from collections.abc import Iterator
 from typing import Any
 
 WARMUP_S = 2
-SYSTEM_CALLS = "epoll_pwait read write pwrite64 io_submit fdatasync newfstatat newfstat futex nanosleep".split()
+SYSTEM_CALLS = [
+    "epoll_pwait",
+    "read",
+    "write",
+    "pwrite64",
+    "io_submit",
+    "fdatasync",
+    "newfstatat",
+    "newfstat",
+    "futex",
+    "nanosleep",
+]
 
 
 def read_counters(node: dict[str, Any]) -> list[float]:
@@ -73,7 +84,9 @@ def measure_rate(options: argparse.Namespace, organization: dict[str, Any], rate
     elapsed, after = time.time() - start, [read_counters(node) for node in nodes]
     results = [json.loads(load.communicate()[0]) for load in loads]
     total_rate = sum(result["appends_per_s"] for result in results)
-    print(f"{total_rate:.0f}/s, p50 and p99 in ms:", [(each["ack_ms"]["p50"], each["ack_ms"]["p99"]) for each in results])
+    print(
+        f"{total_rate:.0f}/s, p50 and p99 in ms:", [(each["ack_ms"]["p50"], each["ack_ms"]["p99"]) for each in results]
+    )
     for index, pair in enumerate(zip(before, after, strict=True)):
         cost = [(last - first) / (total_rate * elapsed) for first, last in zip(*pair, strict=True)]
         line = "  {:4.0f} us {:5.2f} switches {:4.2f} segments {:4.2f} fsyncs".format(*cost)
