@@ -63,12 +63,19 @@ With jumbo frames dropped between the leader and one follower, the erased conten
 At 30,000 own appends/s, leadership went round all three nodes within 10 s, since each had twice the processing delay of a
 follower as soon as it led. A leader now predicts a successor's delay as the reported one divided by the share of spare CPU time that
 leading leaves, from the rate of records and bytes that it carries. That constant fits one kind of machine only. So a successor that is
-slow within 6 s also concludes that it has inherited the cause, and tolerates twice that slowness for some minutes.
+slow within 6 s also concludes that it has inherited the cause, and for some minutes tolerates twice its delay, or twice its
+predecessor's if that was lower.
 
 | Own appends/s on one-core nodes, 15 s, one run each | `e5fe6420` | Now |
 |---|---|---|
 | 20,000: elections | 0 | 0 |
 | 30,000: elections | 3 | 0 |
+
+On 495 VMs, 165 organizations had 71 and 79 transfers in 22 s under `e5fe6420`, and 82 to 91 under that rule; the early election of
+[leader-failover](leader-failover.md) was attempted once per run at most. No leadership went back and forth. But two thirds of the transfers left a VM
+that lost under 10% of its time and had spare CPU time, and about a fifth went to a worse one, mostly while the load ramped up. A delay of 5 ms
+was simply no evidence. One under 15 ms now counts only after a minute. The first rule also let a starved successor keep the leadership,
+since it took its own slowness for inherited; hence the predecessor's delay.
 
 A large record fills the leader's links, and so looked like a slow path: one of 4 MiB on 10 Mbit/s moved the leader after its transfer.
 Probes behind a large transfer are now discarded. That record also outlasted the request's 5 s, and each retry and hedge added a copy

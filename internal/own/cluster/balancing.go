@@ -121,7 +121,8 @@ func (b *balancer) describeSlowness(ownDelay time.Duration, successor *sibling) 
 	case b.consensus.siblings.isThirdPathMuchFaster(ownDelay):
 		return slowPathsReason
 	case isMachineSlow && !isMuchSlower(successor.path.delay, quorumDelay):
-		return "a sibling is faster"
+		return fmt.Sprintf("a sibling is faster, with a processing delay of %v against %v",
+			report.ProcessingDelay.Round(time.Millisecond), ownDelay.Round(time.Millisecond))
 	default:
 		return ""
 	}

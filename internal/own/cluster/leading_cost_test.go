@@ -12,8 +12,8 @@ func TestLeaderIsBlamedOnlyForTheDelayThatItsLoadDoesNotExplain(t *testing.T) {
 		leaderDelay                      time.Duration
 		isExpectedSlow                   bool
 	}{
-		{150, 150_000, 10 * time.Millisecond, true},
-		{12_000, 1_200_000, 10 * time.Millisecond, false},
+		{150, 150_000, 16 * time.Millisecond, true},
+		{14_000, 1_400_000, 16 * time.Millisecond, false},
 		{12_000, 1_200_000, 50 * time.Millisecond, true},
 		{20_000, 2_000_000, time.Second, false},
 		{25, 100 << 20, time.Second, false},

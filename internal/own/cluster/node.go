@@ -492,6 +492,9 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	}
 	if probe, isProbe := message.(*clusterwire.PathProbe); isProbe {
 		n.paths.handleProbe(peer, probe)
+		if !probe.IsAnswer && peer.getRaftID() == n.consensus.leader {
+			n.balancer.cost.predecessorDelay = probe.ProcessingDelay
+		}
 		return nil
 	}
 	if content, isContent := message.(*clusterwire.StagedContent); isContent {
@@ -628,7 +631,7 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 	case raftpb.MsgPreVoteResp:
 		return n.election.admitPreVote(message), nil
 	case raftpb.MsgTimeoutNow:
-		n.balancer.cost.unsettledTicks = settlingTicks
+		n.balancer.cost.recordTakeover()
 		return n.election.mayCampaign(), nil
 	default:
 	}

@@ -119,7 +119,10 @@ func (m *pathMonitor) measure(peer *sibling) {
 	if peer.outgoing.Version >= protocol.V5 && (p.roundTrip > 0 || p.sentAt.IsZero()) {
 		p.serial, p.sentAt, p.roundTrip = p.serial+1, now, 0
 		isSlow := m.consensus.isLeader() && isMuchSlower(m.siblings.getQuorumPath().delay, 0)
-		peer.send(&clusterwire.PathProbe{Serial: p.serial, IsComparisonDue: isSlow})
+		ownDelay, _ := m.Application.GetLoad()
+		peer.send(&clusterwire.PathProbe{
+			Serial: p.serial, IsComparisonDue: isSlow, ProcessingDelay: min(max(ownDelay, 0), clusterwire.MaxDuration),
+		})
 	}
 }
 

@@ -255,6 +255,7 @@ func (m *PathProbe) code(c *binenc.Codec) {
 	c.CodeBool(&m.IsAnswer)
 	c.CodeBool(&m.IsComparisonDue)
 	binenc.CodeNumber(c, &m.ThirdDelay, MaxDuration, "delay to the third node")
+	binenc.CodeNumber(c, &m.ProcessingDelay, MaxDuration, "processing delay")
 }
 
 func (m *RecoveryQuery) code(c *binenc.Codec) {

@@ -369,4 +369,6 @@ type PathProbe struct {
 	IsComparisonDue bool
 	// ThirdDelay is that measurement, in the answer of a follower that could lead. Otherwise it is 0.
 	ThirdDelay time.Duration
+	// ProcessingDelay is the sender's. It is 0 in an answer.
+	ProcessingDelay time.Duration
 }

@@ -96,9 +96,15 @@ func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
 		t.Fatal("a leader with a delay of 4 ms has yielded")
 	}
 	leader.processingDelay = 5 * time.Millisecond
-	c.appendSteadily(leader, 500)
-	if c.findLeader() != second {
-		t.Error("the fastest node does not lead")
+	if c.clock.RunFor(50 * time.Second); c.findLeader() != leader {
+		t.Fatal("a leader with a delay of 5 ms has yielded within 50 s")
+	}
+	if c.clock.RunFor(15 * time.Second); c.findLeader() != second {
+		t.Fatal("the fastest node does not lead after 65 s")
+	}
+	leader.processingDelay, second.processingDelay = 2*time.Millisecond, 15*time.Millisecond
+	if c.appendSteadily(second, 500); c.findLeader() != leader {
+		t.Error("a successor with three times the delay of its predecessor has kept the leadership")
 	}
 }
 

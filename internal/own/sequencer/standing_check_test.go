@@ -45,7 +45,7 @@ func TestLeadersBarRefusesAFollowersReferenceOnlyWithTheThirdNodes(t *testing.T)
 			c.startSites()
 			c.waitUntil("the released node to lead", func() bool {
 				if current := c.findLeader(); current != nil && current != c.releasedNode {
-					current.processingDelay = 10 * time.Millisecond
+					current.processingDelay = 15 * time.Millisecond
 				}
 				return c.findLeader() == c.releasedNode
 			})
