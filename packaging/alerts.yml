@@ -171,6 +171,14 @@ groups:
         labels: { severity: critical }
         annotations: *disk_annotations
 
+      - alert: LaceBackupIsOld
+        expr: lace_backup_age_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Records and erasures have not reached the continuous backup for {{ $value | humanizeDuration }}, says {{ $labels.instance }}."
+          action: Run lace status, which names the cause. Restore the store, or give all three nodes the same archive.key_file. The first upload of a long log also raises it.
+
       - alert: LaceSiteAway
         expr: lace_site_away == 1 or lace_site_mismatch == 1
         for: 1m

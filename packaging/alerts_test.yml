@@ -87,6 +87,17 @@ tests:
           - { labels: '{job="lace",instance="a"}', value: 10 }
           - { labels: '{job="lace",instance="b"}', value: 1 }
 
+  - name: a backup that keeps ageing raises an alert, and that of an idle cluster does not
+    interval: 1m
+    input_series:
+      - { series: 'lace_backup_age_seconds{job="lace",instance="a"}', values: 0+60x10 }
+      - { series: 'lace_backup_age_seconds{job="lace",instance="b"}', values: 22x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LaceBackupIsOld",instance="a"}', value: 1 }
+
   - name: a site that stays away raises an alert, and a restart does not
     interval: 1m
     input_series:

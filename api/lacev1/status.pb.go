@@ -108,8 +108,10 @@ type GetStatusResponse struct {
 	ProtocolVersion uint32 `protobuf:"varint,40,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The version below which no node of the organization can run. New storage formats wait for it.
 	FinalizedVersion uint32 `protobuf:"varint,41,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For how long acknowledged appends and erasures have not reached the continuous backup. Unset without one.
+	BackupAge     *durationpb.Duration `protobuf:"bytes,50,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -343,6 +345,13 @@ func (x *GetStatusResponse) GetFinalizedVersion() uint32 {
 		return x.FinalizedVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetBackupAge() *durationpb.Duration {
+	if x != nil {
+		return x.BackupAge
+	}
+	return nil
 }
 
 // ClusterStatus describes the Raft group that orders the own chain.
@@ -1378,7 +1387,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x91\v\n" +
+	"\x10GetStatusRequest\"\xcb\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1415,7 +1424,9 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\fstall_reason\x18\x1a \x01(\tR\vstallReason\x12<\n" +
 	"\fdecision_lag\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\vdecisionLag\x12)\n" +
 	"\x10protocol_version\x18( \x01(\rR\x0fprotocolVersion\x12+\n" +
-	"\x11finalized_version\x18) \x01(\rR\x10finalizedVersion\x1a;\n" +
+	"\x11finalized_version\x18) \x01(\rR\x10finalizedVersion\x128\n" +
+	"\n" +
+	"backup_age\x182 \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -1563,17 +1574,18 @@ var file_lacev1_status_proto_depIdxs = []int32{
 	5,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
 	7,  // 8: lace.v1.GetStatusResponse.retired_keys:type_name -> lace.v1.RetiredKey
 	18, // 9: lace.v1.GetStatusResponse.decision_lag:type_name -> google.protobuf.Duration
-	18, // 10: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	17, // 11: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
-	17, // 12: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
-	6,  // 13: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
-	11, // 14: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	14, // 15: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 10: lace.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
+	18, // 11: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	17, // 12: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	17, // 13: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	6,  // 14: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
+	11, // 15: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	14, // 16: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }

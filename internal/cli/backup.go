@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/logbackup"
 )
 
 func newBackupCommand(env *environment) *cobra.Command {
@@ -122,28 +124,29 @@ func describeBackup(manifest backup.Manifest) string {
 
 func newRestoreCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE --config FILE",
+		Use:   "restore FILE|--from-archive --config FILE",
 		Short: "Fill a stopped node's empty data directory from a backup",
-		Long: `Fill a stopped node's empty data directory from a backup of any node of its organization, or with -
-from standard input. This is needed only when all three nodes have lost their data: one empty node recovers from its siblings.`,
-		Args: cobra.ExactArgs(1),
+		Long: `Fill a stopped node's empty data directory from a backup of any node of its organization, with -
+from standard input, or from the continuous backup. This is needed only when all three nodes have
+lost their data: one empty node recovers from its siblings.`,
 	}
 	isBarred := command.Flags().Bool("barred", false,
 		"keep every own block, because the member was convicted or revoked after the backup")
-	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, arguments []string) error {
-		file, size := env.stdin, int64(-1)
-		if arguments[0] != "-" {
-			opened, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer opened.Close() //nolint:errcheck // The file is only read.
-			info, err := opened.Stat()
-			if err != nil {
-				return err
-			}
-			file, size = opened, max(info.Size(), 1)
+	isContinuous := command.Flags().Bool("from-archive", false, "restore the continuous backup in place of a file")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *isContinuous && len(arguments) > 0 {
+			return errors.New("FILE and --from-archive exclude each other")
+		} else if *isContinuous {
+			return nil
 		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, arguments []string) error {
+		file, size, err := openBackupSource(command.Context(), env, setup, arguments)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
 		bar := env.newProgressBar("restoring", size, progressbar.OptionShowBytes(true))
 		prepare := func(staging, secondStaging string) error {
 			if *isBarred {
@@ -157,11 +160,43 @@ from standard input. This is needed only when all three nodes have lost their da
 		if err != nil {
 			return err
 		}
-		return env.printResult(
-			manifest,
-			func(w io.Writer) { fmt.Fprintf(w, "restored %s from %s\n", directory.Path, describeBackup(manifest)) },
-		)
+		description := describeBackup(manifest)
+		if *isContinuous {
+			description = "the continuous backup, complete until " + manifest.CreatedAt.Format(time.RFC3339)
+		}
+		if manifest.CreatedAt.IsZero() {
+			description = "the continuous backup, whose first upload was unfinished, so it has only the earliest records"
+		}
+		return env.printResult(manifest, func(w io.Writer) {
+			fmt.Fprintf(w, "restored %s from %s\n", directory.Path, description)
+		})
 	})
+}
+
+// openBackupSource opens the file that arguments name, or without one the continuous backup. size is -1 if unknown.
+func openBackupSource(
+	ctx context.Context, env *environment, setup *node.Setup, arguments []string,
+) (_ io.ReadCloser, size int64, _ error) {
+	if len(arguments) == 0 {
+		location, err := setup.LocateBackup(ctx)
+		if location == nil || err != nil {
+			return nil, 0, cmp.Or(err, errors.New("--from-archive needs archive.key_file in the configuration"))
+		}
+		source, err := logbackup.Open(ctx, *location)
+		if err != nil {
+			return nil, 0, err
+		}
+		return backup.ConvertContinuous(ctx, source, setup.Roster.NetworkID(), setup.Self), -1, nil
+	}
+	if arguments[0] == "-" {
+		return io.NopCloser(env.stdin), -1, nil
+	}
+	info, err := os.Stat(arguments[0])
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := os.Open(arguments[0])
+	return file, max(info.Size(), 1), err
 }
 
 func newMarkRestoredCommand(env *environment) *cobra.Command {

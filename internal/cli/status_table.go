@@ -30,6 +30,9 @@ func (s nodeStatus) describeState() string {
 	if status.GetCluster().GetPaired() {
 		parts = append(parts, "paired with one sibling")
 	}
+	if age := status.GetBackupAge(); age != nil && status.GetCluster().GetRole() == "leader" {
+		parts = append(parts, "backup "+age.AsDuration().Round(time.Second).String()+" old")
+	}
 	for _, problem := range status.GetProblems() {
 		parts = append(parts, "PROBLEM: "+problem)
 	}

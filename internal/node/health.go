@@ -135,7 +135,8 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	}
 	status.FinalizedVersion = i.Finalized.Get()
 	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
-	status.Problems = append(status.Problems, i.listSiteProblems()...)
+	status.Problems = slices.Concat(status.Problems, i.listSiteProblems(), i.listBackupProblems())
+	status.BackupAge = i.getBackupAge()
 	if i.node.hasDiscardedData.Load() {
 		status.Problems = append(status.Problems, "destroy "+filepath.Join(i.node.directory.Path, datadir.Discarded)+
 			", which holds content from before a restore that no erasure reaches")
@@ -192,7 +193,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.GetAPICertificateExpiry(),
 	}
 	if opened := n.instance.Load(); opened != nil {
-		snapshot.Core = opened.Core
+		snapshot.Core, snapshot.BackupAge = opened.Core, opened.getBackupAge()
 		snapshot.DecisionLag = opened.api.GetDecisions().GetLag()
 	}
 	return snapshot

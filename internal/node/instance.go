@@ -24,6 +24,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/logbackup"
 	"github.com/salvora/blocklace/internal/pki"
 )
 
@@ -43,6 +44,9 @@ type instance struct {
 	api           *apiserver.Server
 	// stopArchive ends the requests to the object store, for which the loops and the API would wait.
 	stopArchive context.CancelFunc
+	// backup is nil without a continuous backup.
+	backup     *logbackup.Service
+	stopBackup context.CancelFunc
 
 	// neighbors mirrors the latest targets.
 	neighbors atomic.Pointer[[]network.Peer]
@@ -64,7 +68,7 @@ func (n *node) openInstance() (*instance, error) {
 		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
 	}
 	n.watchdog.Watch(i.replicaLoop, "replica", n.logger, nil) // Its readiness has an age of its own.
-	for _, start := range []func() error{i.openCore, i.startAPI, i.startTransport} {
+	for _, start := range []func() error{i.openCore, i.startBackup, i.startAPI, i.startTransport} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, i.close())
 		}
@@ -243,6 +247,9 @@ func (i *instance) run(ctx context.Context) error {
 func (i *instance) close() error {
 	var err error
 	i.stopArchive()
+	if i.stopBackup != nil {
+		i.stopBackup()
+	}
 	if i.api != nil {
 		err = i.api.Close()
 	}

@@ -31,17 +31,12 @@ func (s *Setup) OpenArchive(ctx context.Context) (*archive.Archive, error) {
 	if !s.archive.IsSet() {
 		return nil, nil
 	}
-	var store objectstore.Store = objectstore.Directory{FS: vfs.Default, Root: s.archive.Directory}
-	if s.archive.URL != "" {
-		bucket, err := openBucket(s.archive)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, bucket.Close)
-		store = bucket
+	store, err := openStore(ctx, s.archive, s.archive.URL, false)
+	if err != nil {
+		return nil, err
 	}
 	return archive.New(ctx, archive.Options{
-		Store: objectstore.WithTimeouts(store), Directory: archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member),
+		Store: store, Directory: archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member),
 		CacheBytes: archive.DefaultCacheBytes, IsConcurrent: true,
 	}), nil
 }
@@ -60,18 +55,40 @@ func (s *Setup) ProbeArchive(ctx context.Context) error {
 	if err == nil {
 		err = opened.NewReader(archive.Checkpoint{}).Probe()
 	}
+	if err == nil {
+		err = s.probeBackup(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("archive: %w", err)
 	}
 	return nil
 }
 
-func openBucket(settings *config.Archive) (_ *objectstore.S3, err error) {
-	options := objectstore.S3Options{
-		Region:         settings.Region,
-		GetCredentials: func() (objectstore.Credentials, error) { return readCredentials(settings) },
+// openStore opens the bucket at url or, if that is empty, the archive's directory.
+func openStore(
+	ctx context.Context,
+	settings *config.Archive,
+	url string,
+	refusesVersions bool,
+) (objectstore.Store, error) {
+	if url == "" {
+		return objectstore.WithTimeouts(objectstore.Directory{FS: vfs.Default, Root: settings.Directory}), nil
 	}
-	if options.Location, err = objectstore.ParseLocation(settings.URL); err != nil {
+	bucket, err := openBucket(settings, url, refusesVersions)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, bucket.Close)
+	return objectstore.WithTimeouts(bucket), nil
+}
+
+func openBucket(settings *config.Archive, url string, refusesVersions bool) (_ *objectstore.S3, err error) {
+	options := objectstore.S3Options{
+		Region:          settings.Region,
+		RefusesVersions: refusesVersions,
+		GetCredentials:  func() (objectstore.Credentials, error) { return readCredentials(settings) },
+	}
+	if options.Location, err = objectstore.ParseLocation(url); err != nil {
 		return nil, fmt.Errorf("archive.url: %w", err)
 	}
 	if settings.Authorities != "" {

@@ -30,6 +30,8 @@ type Setup struct {
 	mesh    *config.Mesh
 	graph   *config.Graph
 	archive *config.Archive
+	// archiveKey is nil without a continuous backup.
+	archiveKey []byte
 }
 
 // LoadSetup reads the files and refuses those that no later event can make
@@ -61,6 +63,9 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 	}
 	if s.Tokens, err = auth.LoadFile(settings.API.Tokens); err != nil {
 		return nil, fmt.Errorf("api.tokens: %w", err)
+	}
+	if s.archiveKey, err = readArchiveKey(settings.Archive.KeyFile); err != nil {
+		return nil, err
 	}
 	if s.Keyring, err = signer.Open(settings.Signing.KeyDirectory); err == nil {
 		err = s.checkCredentials()

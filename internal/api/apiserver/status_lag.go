@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -28,6 +29,8 @@ type HostStatus struct {
 	BarredReason     string
 	RetiredKeys      []*lacev1.RetiredKey
 	FinalizedVersion protocol.Version
+	// BackupAge is nil without a continuous backup.
+	BackupAge *time.Duration
 }
 
 func convertOptionalTime(instant time.Time) *timestamppb.Timestamp {
@@ -52,6 +55,9 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 		host.Problems = append(host.Problems, err.Error())
 	}
 	response.FinalizedVersion = uint32(host.FinalizedVersion)
+	if host.BackupAge != nil {
+		response.BackupAge = durationpb.New(*host.BackupAge)
+	}
 	for _, problem := range host.Problems {
 		// A problem can name a file.
 		response.Problems = append(response.Problems, strings.ToValidUTF8(problem, "\uFFFD"))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 
@@ -144,4 +145,17 @@ func Offer(fileSystem vfs.FS, directory string, nonce uint64) error {
 	}
 	record.Nonce = nonce | 1
 	return Write(fileSystem, directory, record)
+}
+
+// WriteBackupFile adds the file of id, unless that is zero, to a backup.
+func WriteBackupFile(id ID, create func(name string, size int64) (io.Writer, error)) error {
+	if id == (ID{}) {
+		return nil
+	}
+	data := (&Record{State: Member, ID: id}).Encode()
+	file, err := create(FileName, int64(len(data)))
+	if err == nil {
+		_, err = file.Write(data)
+	}
+	return err
 }

@@ -95,6 +95,22 @@ func TestS3Conforms(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "SignatureDoesNotMatch") {
 		t.Errorf("a wrong secret key gives %v", err)
 	}
+
+	location, err := objectstore.ParseLocation(url)
+	requireSuccess(t, err)
+	unversioned := objectstore.NewS3(objectstore.S3Options{
+		Location: location, RefusesVersions: true,
+		GetCredentials: func() (objectstore.Credentials, error) { return tests3.Credentials, nil },
+	})
+	defer unversioned.Close()
+	requireSuccess(t, unversioned.Put(t.Context(), "heads/first", []byte("first")))
+	tests3.EnableVersions(t, url)
+	if err := unversioned.Put(t.Context(), "heads/second", []byte("second")); !errors.Is(err, objectstore.ErrVersioned) {
+		t.Errorf("Put in a bucket with versions returns %v, expected ErrVersioned", err)
+	}
+	if _, err := unversioned.Get(t.Context(), "heads/second", 0, 1); !errors.Is(err, objectstore.ErrNotFound) {
+		t.Errorf("Get of the refused object returns %v, expected ErrNotFound", err)
+	}
 }
 
 func TestS3FollowsNoRedirect(t *testing.T) {

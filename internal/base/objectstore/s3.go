@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -27,6 +28,9 @@ const (
 	// maxAttemptCount covers a reset connection or a throttled request. Callers repeat anything longer.
 	maxAttemptCount = 2
 )
+
+// ErrVersioned is that of S3Options.RefusesVersions.
+var ErrVersioned = errors.New("the bucket keeps the versions of deleted objects")
 
 // Location is a prefix of names in a bucket.
 type Location struct {
@@ -64,14 +68,17 @@ type S3Options struct {
 	GetCredentials func() (Credentials, error)
 	// Authorities, unless it is nil, replaces the system's certificate authorities.
 	Authorities *x509.CertPool
+	// RefusesVersions makes Put fail in a bucket that would keep the object after its deletion.
+	RefusesVersions bool
 }
 
 // S3 is a Store in a bucket. It contacts only its endpoint: it follows no redirect, and uses neither a proxy, nor a
 // credentials service, nor the configuration files of Amazon's tools.
 type S3 struct {
-	client    *s3.Client
-	transport *http.Transport
-	location  Location
+	client          *s3.Client
+	transport       *http.Transport
+	location        Location
+	refusesVersions bool
 }
 
 // NewS3 makes no request.
@@ -103,7 +110,7 @@ func NewS3(options S3Options) *S3 {
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	})
-	return &S3{client: client, transport: transport, location: options.Location}
+	return &S3{client: client, transport: transport, location: options.Location, refusesVersions: options.RefusesVersions}
 }
 
 // Close closes the idle connections.
@@ -111,9 +118,17 @@ func (s *S3) Close() { s.transport.CloseIdleConnections() }
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &s.location.Bucket, Key: new(s.location.Prefix + name), Body: bytes.NewReader(data),
+	key := new(s.location.Prefix + name)
+	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &s.location.Bucket, Key: key, Body: bytes.NewReader(data),
 	})
+	// A bucket without versions returns none, or "null".
+	if err == nil && s.refusesVersions && cmp.Or(aws.ToString(output.VersionId), "null") != "null" {
+		_, err = s.client.DeleteObject(ctx, &s3.DeleteObjectInput{
+			Bucket: &s.location.Bucket, Key: key, VersionId: output.VersionId,
+		})
+		err = errors.Join(ErrVersioned, err)
+	}
 	return wrapError("put", name, err)
 }
 

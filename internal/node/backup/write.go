@@ -42,7 +42,7 @@ type Source struct {
 // Write streams an archive of the node's data to w. The own chain comes first,
 // so the graph and the roster updates that follow are no older than it.
 func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) error {
-	ownChain, err := s.startOwnChainBackup(ctx)
+	ownChain, err := TakeOwnChain(ctx, s.Core.Sequencer)
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
 	}
@@ -64,10 +64,7 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 	if err != nil {
 		return err
 	}
-	err = ownChain.WriteFiles(func(name string, size int64) (io.Writer, error) {
-		return &partWriter{archive: archive, name: path.Join(datadir.Own, name), size: size}, nil
-	})
-	if err != nil {
+	if err := ownChain.WriteFiles(archive.createOwnFile); err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
 	}
 	if includesGraph {
@@ -86,6 +83,10 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 	return archive.close()
 }
 
+func (a *archiveWriter) createOwnFile(name string, size int64) (io.Writer, error) {
+	return &partWriter{archive: a, name: path.Join(datadir.Own, name), size: size}, nil
+}
+
 // awaitWholeGraph waits until the node holds every block that its organization has shown.
 func (s Source) awaitWholeGraph(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, graphTimeout)
@@ -96,10 +97,11 @@ func (s Source) awaitWholeGraph(ctx context.Context) error {
 	return nil
 }
 
-func (s Source) startOwnChainBackup(ctx context.Context) (*sequencer.Backup, error) {
+// TakeOwnChain waits for sequencer.Sequencer.Backup.
+func TakeOwnChain(ctx context.Context, source *sequencer.Sequencer) (*sequencer.Backup, error) {
 	var started *sequencer.Backup
 	done := make(chan error, 1)
-	s.Core.Sequencer.Backup(func(backup *sequencer.Backup, err error) {
+	source.Backup(func(backup *sequencer.Backup, err error) {
 		started = backup
 		done <- err
 	})

@@ -20,6 +20,10 @@ type Archive struct {
 	SecretKeyFile string `toml:"secret_key_file,omitempty"`
 	// Authorities is a PEM file that replaces the system's certificate authorities.
 	Authorities string `toml:"authorities,omitempty"`
+	// KeyFile, unless it is empty, enables the continuous backup of the records, and encrypts it.
+	KeyFile string `toml:"key_file,omitempty"`
+	// HeadsURL is a bucket without versions for the heads of that backup, if URL has versions.
+	HeadsURL string `toml:"heads_url,omitempty"`
 	// LocalMiB is how much of the graph stays on the node; 0 selects the default.
 	LocalMiB uint32 `toml:"local_mib,omitempty"`
 }
@@ -35,6 +39,7 @@ func (a *Archive) listPaths() (settings []pathSetting) {
 		{"archive.directory", &a.Directory},
 		{"archive.access_key_file", &a.AccessKeyFile},
 		{"archive.secret_key_file", &a.SecretKeyFile},
+		{"archive.key_file", &a.KeyFile},
 		{"archive.authorities", &a.Authorities},
 	} {
 		if *setting.value != "" {
@@ -45,6 +50,14 @@ func (a *Archive) listPaths() (settings []pathSetting) {
 }
 
 func (a *Archive) validate(problems *problemList) {
+	if a.KeyFile != "" && !a.IsSet() {
+		problems.add("archive.key_file requires archive.directory or archive.url")
+	}
+	if _, err := objectstore.ParseLocation(a.HeadsURL); a.HeadsURL != "" && err != nil {
+		problems.add("archive.heads_url: %w", err)
+	} else if a.HeadsURL != "" && (a.URL == "" || a.KeyFile == "") {
+		problems.add("archive.heads_url requires archive.url and archive.key_file")
+	}
 	switch {
 	case a.Directory != "" && a.URL != "":
 		problems.add("archive.directory and archive.url exclude each other")

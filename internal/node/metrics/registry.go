@@ -33,7 +33,9 @@ type Snapshot struct {
 	MeshCertificateExpiry time.Time
 	APICertificateExpiry  time.Time
 	DecisionLag           time.Duration
-	LongStepCount         uint64
+	// BackupAge is nil without a continuous backup.
+	BackupAge     *time.Duration
+	LongStepCount uint64
 }
 
 // Registry holds the metrics of one node.

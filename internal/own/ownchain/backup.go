@@ -2,20 +2,21 @@ package ownchain
 
 import (
 	"fmt"
+	"io"
+	"math"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
-// PrepareBackup returns a job, for any goroutine, that copies the applied entries once they are durable. The copy
-// has the content of the records that the chain lists as available, and zeros for all other content, whatever the
-// log holds there. The job fails with raftlog.ErrChecksum at a corrupt entry or record, unless that record is intact
-// on no node, which must not prevent backups.
-func (c *Chain) PrepareBackup() func(raftlog.CreateFunc) error {
-	endOffset, initial := c.appliedOffset, contentFilter{c.newSlotCursor(1, c.head.Sequence), c.lostContent.clone()}
-	return func(create raftlog.CreateFunc) error {
-		filter := initial
-		return c.log.WriteBackup(endOffset, create, filter.filterEntry)
-	}
+// WriteFiles writes a copy of the snapshot's entries. It has the content of the records that the chain lists as
+// available, and zeros for all other content, whatever the log holds there.
+func (s *Snapshot) WriteFiles(create raftlog.CreateFunc) error {
+	return raftlog.WriteBackupFiles(s.EncodeLogState(s.end), s.end.Offset, create, func(output io.Writer) error {
+		return s.VisitEntries(Cursor{}, math.MaxInt64, func(entry *BackupEntry) error {
+			_, err := output.Write(entry.Frame)
+			return err
+		})
+	})
 }
 
 // contentFilter follows the entries of the log through the block slots, which are in the same order.
@@ -24,8 +25,10 @@ type contentFilter struct {
 	lostContent sequenceSet
 }
 
-// filterEntry verifies the content of the next entry's available records, and clears the rest of content.
-func (f *contentFilter) filterEntry(commandOffset int64, command, content []byte) error {
+// filterEntry verifies the content of the next entry's available records, and clears the rest of it. It adds the
+// records and the last block to entry.
+func (f *contentFilter) filterEntry(frame raftlog.Frame, entry *BackupEntry) error {
+	commandOffset, command, content := frame.GetCommandOffset(), frame.Command, frame.Content
 	contentOffset := commandOffset + int64(len(command))
 	var keptEnd int64
 	for ; f.hasSlot(); f.advance() {
@@ -36,6 +39,7 @@ func (f *contentFilter) filterEntry(commandOffset int64, command, content []byte
 		if slot.item.Offset >= contentOffset {
 			break
 		}
+		entry.End.Sequence, entry.End.Hash = f.sequence, slot.hash
 		if slot.state != ContentAvailable {
 			continue
 		}
@@ -56,6 +60,8 @@ func (f *contentFilter) filterEntry(commandOffset int64, command, content []byte
 		if isKept {
 			clear(content[keptEnd:start])
 			keptEnd = end
+			record := BackupRecord{f.sequence, int(slot.contentOffset - frame.Prefix.Offset), int(slot.contentBytes)}
+			entry.Records = append(entry.Records, record)
 		}
 	}
 	clear(content[keptEnd:])

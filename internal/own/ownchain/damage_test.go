@@ -222,7 +222,7 @@ func TestRevertedSlotAndContentOfAnErasedRecordAreNeverRead(t *testing.T) {
 			_, repairErr := chain.ReadForRepair(Damage{Sequence: sequence})
 			for operation, err := range map[string]error{
 				"read": readErr, "list": listErr, "repair": repairErr,
-				"backup": chain.PrepareBackup()(func(string, int64) (io.Writer, error) { return io.Discard, nil }),
+				"backup": chain.TakeSnapshot().WriteFiles(func(string, int64) (io.Writer, error) { return io.Discard, nil }),
 				"scrub":  chain.NewScrub().PrepareStep()(),
 			} {
 				if !errors.Is(err, slotfile.ErrCorrupt) {

@@ -13,48 +13,59 @@ import (
 // CreateFunc returns the writer for the next file of a backup.
 type CreateFunc func(name string, size int64) (io.Writer, error)
 
-// FilterFunc verifies the content of an entry, whose command is at commandOffset, and clears what a backup must omit.
-type FilterFunc func(commandOffset int64, command, content []byte) error
-
-// WriteBackup copies the log up to endOffset, which is committed and durable,
-// and a state file that matches. Opening the copy rebuilds the entry index. It
-// fails with ErrChecksum at a corrupt entry, where the copy would end when it is
-// opened. It is safe for concurrent use.
-func (l *Log) WriteBackup(endOffset int64, create CreateFunc, filter FilterFunc) error {
-	initial := state{generation: 1, protectedOffset: endOffset, finalized: l.durableFinalized.Get()}
-	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
-	writer, err := create(stateFileName, int64(len(stateData)))
-	if err == nil {
-		_, err = writer.Write(stateData)
-	}
-	if err == nil {
-		writer, err = create(logFileName, endOffset)
-	}
-	if err == nil {
-		err = l.copyFrames(writer, endOffset, filter)
-	}
-	if err != nil {
-		return fmt.Errorf("back up the own chain: %w", err)
-	}
-	return nil
+// Frame is an entry as the file stores it. Command and Content are parts of Data.
+type Frame struct {
+	Prefix                 Extent
+	Data, Command, Content []byte
 }
 
-func (l *Log) copyFrames(writer io.Writer, endOffset int64, filter FilterFunc) error {
-	buffered := bufio.NewWriterSize(writer, scanBufferBytes)
-	scanner := newScanner(l.file, 0, 0, endOffset, endOffset)
+// GetCommandOffset returns the offset of Command in the log.
+func (f *Frame) GetCommandOffset() int64 { return getCommandOffset(f.Prefix.Offset) }
+
+// VisitFrames visits the entries after the one at index, which ends at offset, until visit returns false or they reach
+// endOffset, which is committed and durable. Their content is unverified. It fails with ErrChecksum at a corrupt entry,
+// where a copy would end when it is opened. It is safe for concurrent use.
+func (l *Log) VisitFrames(index uint64, offset, endOffset int64, visit func(Frame) (continues bool, _ error)) error {
+	scanner := newScanner(l.file, index, offset, endOffset, endOffset)
 	for scanner.scanFrame() {
 		command, content, _ := SplitData(getFrameData(scanner.frame)) // The scanner has split it once.
-		if err := filter(getCommandOffset(scanner.location.prefix.Offset), command, content); err != nil {
+		continues, err := visit(Frame{scanner.location.prefix, scanner.frame, command, content})
+		if err != nil {
 			return fmt.Errorf("entry %d: %w", scanner.index, err)
-		}
-		if _, err := buffered.Write(scanner.frame); err != nil {
-			return err
+		} else if !continues {
+			return nil
 		}
 	}
 	if scanner.err == nil && scanner.offset < endOffset {
 		return fmt.Errorf("%w: entry %d at offset %d", ErrChecksum, scanner.index+1, scanner.offset)
 	}
-	return errors.Join(scanner.err, buffered.Flush())
+	return scanner.err
+}
+
+// EncodeBackupState returns the state file of a copy of the log up to endOffset. It is safe for concurrent use.
+func (l *Log) EncodeBackupState(endOffset int64) []byte {
+	initial := state{generation: 1, protectedOffset: endOffset, finalized: l.durableFinalized.Get()}
+	return stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
+}
+
+// WriteBackupFiles writes the files of a copy: a result of EncodeBackupState, and the logBytes of frames that writeLog
+// supplies. Opening the copy rebuilds the entry index.
+func WriteBackupFiles(stateData []byte, logBytes int64, create CreateFunc, writeLog func(io.Writer) error) error {
+	writer, err := create(stateFileName, int64(len(stateData)))
+	if err == nil {
+		_, err = writer.Write(stateData)
+	}
+	if err == nil {
+		writer, err = create(logFileName, logBytes)
+	}
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(writer, scanBufferBytes)
+	if err := writeLog(buffered); err != nil {
+		return err
+	}
+	return buffered.Flush()
 }
 
 // OpenReadOnly is Open for a check. It changes no file, reads a missing file as an empty one, and describes what

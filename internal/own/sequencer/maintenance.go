@@ -1,17 +1,11 @@
 package sequencer
 
 import (
-	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/clusterid"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
-	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
@@ -190,61 +184,4 @@ func (m *maintainer) requestPass() error {
 	}
 	m.isPassRequested = true
 	return nil
-}
-
-// addBackup completes request once the applied entries are durable.
-func (m *maintainer) addBackup(request *operation, clusterID clusterid.ID, done func(*Backup, error)) {
-	backup := &Backup{write: m.chain.PrepareBackup(), clusterID: clusterID}
-	backup.onDamage = func() { m.executor.Post(m.requestPass) }
-	m.backups = append(m.backups, pendingBackup{
-		operation: request,
-		index:     m.chain.AppliedIndex(),
-		backup:    backup,
-		done:      done,
-	})
-	m.executor.Wake()
-}
-
-// Backup is a consistent state of the own chain that can be copied while the node runs.
-type Backup struct {
-	write     func(raftlog.CreateFunc) error
-	onDamage  func()
-	clusterID clusterid.ID
-}
-
-type pendingBackup struct {
-	operation *operation
-	index     uint64
-	backup    *Backup
-	done      func(*Backup, error)
-}
-
-// Backup returns a Backup with every append and erasure that was acknowledged before the call.
-func (s *Sequencer) Backup(done func(*Backup, error)) {
-	s.startOperation(0, func(err error) { done(nil, err) }, func(request *operation) error {
-		s.node.AwaitBarrier(request, func() error {
-			s.maintainer.addBackup(request, s.node.ClusterID(), done)
-			return nil
-		})
-		return nil
-	})
-}
-
-// WriteFiles writes each file of the backup to the writer that create returns
-// for it. It runs on the caller's goroutine, and fails if the Sequencer is
-// closed meanwhile. A directory with only these files restores the own chain.
-func (b *Backup) WriteFiles(create func(name string, size int64) (io.Writer, error)) error {
-	err := b.write(create)
-	if err == nil && b.clusterID != (clusterid.ID{}) {
-		data := (&clusterid.Record{State: clusterid.Member, ID: b.clusterID}).Encode()
-		var file io.Writer
-		if file, err = create(clusterid.FileName, int64(len(data))); err == nil {
-			_, err = file.Write(data)
-		}
-	}
-	if errors.Is(err, raftlog.ErrChecksum) || errors.Is(err, slotfile.ErrCorrupt) {
-		b.onDamage()
-		return fmt.Errorf("%w; the node now repairs it, so repeat the backup", err)
-	}
-	return err
 }

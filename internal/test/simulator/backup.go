@@ -274,9 +274,10 @@ func (o *Organization) handleDivergence() {
 	o.Start()
 }
 
-// recordDiscard allows cluster.ErrDiscarded only on a disk that has already lost data or is damaged.
+// recordDiscard allows cluster.ErrDiscarded only on a disk that has already lost data or is damaged, or that has only
+// the ID of an interrupted first start, which an override has repeated without it.
 func (n *Node) recordDiscard() {
-	if !n.hasFaultyDisk() {
+	if !n.hasFaultyDisk() && n.hasBeenReady {
 		n.simulation.failf("%v discards an intact disk", n)
 	}
 	n.dataLossCount++
@@ -296,10 +297,13 @@ func (o *Organization) upgradeForRestore() {
 	}
 }
 
-// recoverFromSurvivor plays the operator, who runs `lace recover` if two disks are lost and a node asks for that.
+// recoverFromSurvivor plays the operator, who runs `lace recover` if a node asks for that, and two disks are lost. One
+// suffices while the first start, which an override has begun without a node, has given that node no log.
 func (o *Organization) recoverFromSurvivor() {
+	isFirstStart := !slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasBeenReady })
 	for _, node := range o.listRunning() {
-		if o.hasLostTwoDisks && strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {
+		if (o.hasLostTwoDisks || isFirstStart) &&
+			strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {
 			node.Core().Sequencer.RecoverFromSurvivor(func(sequencer.Survivor, error) {})
 		}
 	}

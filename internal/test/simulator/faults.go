@@ -105,6 +105,7 @@ func (s *Simulation) noteRecoveries() {
 		organization.excludeDishonestPeers()
 		organization.overrideAbsentPeers()
 		for _, node := range organization.Nodes {
+			node.hasBeenReady = node.hasBeenReady || node.IsReady()
 			node.hasLostData = node.hasLostData && !node.IsReady()
 			node.isFromBeforeRestore = node.isFromBeforeRestore && node.hasLostData
 		}

@@ -55,7 +55,8 @@ type Node struct {
 	areJobsHanging bool
 	minJobDelay    time.Duration
 	// mayFail means that a disk fault explains a storage error.
-	mayFail bool
+	mayFail      bool
+	hasBeenReady bool
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData   bool
 	dataLossCount int

@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/salvora/blocklace/internal/base/objectstore"
 	"github.com/salvora/blocklace/internal/base/subprocess"
@@ -77,14 +78,28 @@ func Start(t testing.TB) (url string) {
 	return endpoint + "/" + bucket
 }
 
-// createBucket waits until the server has started.
-func createBucket(t testing.TB, endpoint string) (err error) {
-	client := s3.New(s3.Options{
+// EnableVersions makes the bucket at a URL of Start keep what is deleted.
+func EnableVersions(t testing.TB, url string) {
+	t.Helper()
+	configuration := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
+	input := &s3.PutBucketVersioningInput{Bucket: new(bucket), VersioningConfiguration: configuration}
+	if _, err := newClient(strings.TrimSuffix(url, "/"+bucket)).PutBucketVersioning(t.Context(), input); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newClient(endpoint string) *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: objectstore.DefaultRegion, UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: Credentials.AccessKey, SecretAccessKey: Credentials.SecretKey}, nil
 		}),
 	})
+}
+
+// createBucket waits until the server has started.
+func createBucket(t testing.TB, endpoint string) (err error) {
+	client := newClient(endpoint)
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if _, err = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket)}); err == nil {
 			break

@@ -1,0 +1,37 @@
+# Back up the own chain continuously, and let erasures reach the backup
+
+The loss of all three disks took every record since the last `lace backup`, and that file was plaintext that no erasure reached. The leader now copies its log
+to the archive every 2 s (`own/logbackup`). It copies the log itself, so a restore is that of a file, and idempotency keys and erasures need no second format.
+
+## Erasure
+
+| Option | Verdict |
+|---|---|
+| Rewrite the chunk | Megabytes per erasure, and useless in a bucket with versions or locks |
+| A key per record, kept on the nodes | The keys are lost with the disks |
+| A key per record in a tree, whose root only one replaced object holds | **Chosen.** An erasure rewrites three pages of 17 kB among 68 billion records. Only that object, the head, needs a store that forgets |
+
+The head holds the right edge of the tree, so an append writes two objects, a chunk and the head, and leaves no page behind. Small chunks are merged once, at 128 or 4 MiB,
+so a restore of a slow chain needs few requests. The key is a file, since an archive's credentials must not open the records. A module or a KMS could wrap the head's key later.
+
+## One writer
+
+Checkpoints in the Raft log, as the graph's archive has, would be lost with the disks, and each would itself need a backup. Conditional writes are not on every store.
+So a head's name holds its cluster ID and term, and the highest name counts. A writer deletes an object only after a barrier that follows its replacement, when no other leader
+can have read an earlier head. A deposed leader's late head is deleted within 20 s. Objects of a failed round or a deposed leader can stay, unreadable.
+
+A leader never replaces a backup with entries that its log lacks, since that may be the only copy of them. The price is that erasures wait for the operator.
+
+## Measured
+
+Two organizations on four cores, the archive in a local directory:
+
+| | Result |
+|---|---|
+| Acknowledged records lost with all disks, at 150 appends/s, five runs | Those of the last 0.7 to 2.0 s |
+| The leader's core at that rate, three runs of 12 s each | 0.27 to 0.29 with the backup, 0.27 to 0.30 without |
+| Two million records of 100 bytes at 38,000/s | The backup keeps up, and takes 760 MiB for a directory of 756 |
+| Their restore on all three nodes, two runs | 5 s, and ready after 16 s |
+| An erasure among them reaches the backup | Within 2 s, three times |
+
+Not measured: a remote store. The simulator does not run this; `TestFaultsAndLeaderChangesLoseNoCompleteRound` has the failing store and deposed leaders.
