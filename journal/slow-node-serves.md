@@ -24,4 +24,21 @@ A node with a constant lag above 250 ms therefore never passes, however fast it 
 | **Refuse early, but let a host that returns to the same stream wait while the node comes closer to the target** | Behind a proxy all clients are one host. A proxy that checks readiness sends none here |
 
 The barrier still fails after 3 s without progress. Unary calls keep their short timeouts. In the reproduction the node, which at that share falls ever
-further behind, was refused three times instead of 50, and served once it had reached its target after 22 s.
+further behind, was refused three times instead of 50, and served once it had reached its target after 22 s. The mirror case, a node that is
+seconds ahead of two starved siblings, waits up to 15 s for the second holder of its first response.
+
+## A whole organization on 12% of a core
+
+`starved-member.json` is a question of capacity. From its partition's end, a node must store 1.4 million blocks in about 14 s, which leaves 1.2 µs
+per block. Packs take about 1 µs: 40% hashing and signatures, 14% the commit, 10% the reference index. Live ranges take about 0.13 core even when merged,
+since a node verifies every range that it forwards. Organization 150 alone on a shared machine, one run each:
+
+| | Longest visibility before the partition, s (limit 3) | Catch-up, s (10) | Longest visibility after it, s (3) |
+|---|---|---|---|
+| `e5fe6420` | 8.9 | 7.1 | 2.3 |
+| Pushed heads and one thread, two runs | 3.8; 2.8 | 7.5; 9.0 | 5.9; 4.0 |
+| **Rejected:** packs only, from a processing delay of 100 ms (`experiments/slow-node-serves/packs-only.patch`) | 2.4 | 12.5 | 4.5 |
+
+Packs alone need a third of the live path's CPU time per block in a catch-up, but not in a steady state: each fetch takes several steps of a loop that
+runs every few hundred milliseconds, and a node that waits for a stopped sibling loses its own time slice. Under overload the index now pauses in proportion to
+the wall time of its last step, so that its share falls with the node's.

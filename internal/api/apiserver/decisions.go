@@ -213,6 +213,7 @@ func (s *decisionService) WatchDecisions(
 		}
 		admission.GetCall(ctx).ReleaseResponses()
 		if err == nil && !hasMore {
+			pulse.pauseAfterCursor(ctx, len(response.GetCursor()))
 			err = changes.Wait(ctx)
 		}
 		if err != nil {

@@ -16,7 +16,11 @@ import (
 	"github.com/salvora/blocklace/internal/graph/quorum"
 )
 
-const defaultFrontierInterval = 20 * time.Millisecond
+const (
+	defaultFrontierInterval = 20 * time.Millisecond
+	// maxSiblingLag bounds a returning caller's wait for the second holder of its first response.
+	maxSiblingLag = 15 * time.Second
+)
 
 // frontierWatch is the state of one WatchFrontier call. After its first response it follows the frontier that the node
 // shares with its siblings, so no block waits for the second holder of another.
@@ -86,8 +90,12 @@ func (w *frontierWatch) sendAllHeads(ctx context.Context) error {
 	heads, w.forks.version = w.view.AppendChangedHeads(nil, 0)
 	observedAt := time.Now()
 	heads, isTruncated := limitHeads(heads)
-	if err := w.awaitSecondHolder(ctx, heads...); err != nil {
-		return err
+	for err := w.awaitSecondHolder(ctx, heads...); err != nil; err = w.awaitSecondHolder(ctx, heads...) {
+		// A node with a constant lead over its siblings would never serve a caller that has no other.
+		if !isReturningCaller(ctx) || w.Replica.CheckSharing() != nil || time.Since(observedAt) > maxSiblingLag ||
+			!ctxtime.Sleep(ctx, statePollInterval) {
+			return err
+		}
 	}
 	w.firstSequences = make(map[block.MemberID]uint64, len(heads))
 	for _, head := range heads {

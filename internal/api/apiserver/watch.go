@@ -157,8 +157,8 @@ func (w *watch) waitForNews(ctx context.Context, changed <-chan struct{}, poll *
 	for {
 		select {
 		case <-changed:
-			if pause := w.cursor.getPause() - time.Since(w.sentAt); pause > 0 && !w.acceptsSuffix() {
-				ctxtime.Sleep(ctx, pause)
+			if !w.acceptsSuffix() {
+				w.pauseAfterCursor(ctx, w.cursor.wholeBytes)
 			}
 			return
 		case <-poll.C:

@@ -1,9 +1,11 @@
 package apiserver
 
 import (
+	"context"
 	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
@@ -34,7 +36,9 @@ func (c *watchCursor) encodeChange(response *lacev1.WatchBlocksResponse, change 
 	c.wholeBytes, c.suffixBytes = len(response.GetCursor()), 0
 }
 
-// getPause returns the least time between two responses without a backlog that each have a whole cursor.
-func (c *watchCursor) getPause() time.Duration {
-	return time.Duration(c.wholeBytes) * time.Second / cursorBytesPerSecond
+// pauseAfterCursor keeps a stream without a backlog to cursorBytesPerSecond. Its last response had cursorBytes.
+func (h *heartbeat) pauseAfterCursor(ctx context.Context, cursorBytes int) {
+	if pause := time.Duration(cursorBytes)*time.Second/cursorBytesPerSecond - time.Since(h.sentAt); pause > 0 {
+		ctxtime.Sleep(ctx, pause)
+	}
 }

@@ -36,6 +36,8 @@ const (
 	indexStepBytes = 256 << 10
 	// idleFactor keeps indexing, and writing, to a fifth of one core each.
 	idleFactor = 4
+	// Under overload, indexing pauses for starvedIdleFactor times a step, of which maxStarvedStepDuration count.
+	starvedIdleFactor, maxStarvedStepDuration = 50, 100 * time.Millisecond
 	// retryInterval follows a failure of background work.
 	retryInterval = 10 * time.Second
 	// defaultMaxMemtableEntries is about a second of the peak.
@@ -233,7 +235,8 @@ func (x *Index) follow(ctx context.Context) {
 // overload the index falls behind in any case, so it leaves the CPU to incoming blocks.
 func (x *Index) computePause(duration time.Duration) time.Duration {
 	if x.options.IsOverloaded() {
-		return idleFactor*duration + idleInterval
+		// A step takes long on a node that has a fraction of its core, where one per second would be a tenth of that.
+		return starvedIdleFactor*min(duration, maxStarvedStepDuration) + idleInterval
 	}
 	return idleFactor * duration
 }
