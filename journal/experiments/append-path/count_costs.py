@@ -18,18 +18,8 @@ from collections.abc import Iterator
 from typing import Any
 
 WARMUP_S = 2
-SYSTEM_CALLS = [
-    "epoll_pwait",
-    "read",
-    "write",
-    "pwrite64",
-    "io_submit",
-    "fdatasync",
-    "newfstatat",
-    "newfstat",
-    "futex",
-    "nanosleep",
-]
+SYSTEM_CALLS = ["epoll_pwait", "read", "write", "pwrite64", "io_submit", "fdatasync", "futex", "nanosleep"]
+SYSTEM_CALLS += ["newfstatat", "newfstat"]
 
 
 def read_counters(node: dict[str, Any]) -> list[float]:
