@@ -9,7 +9,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
-	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -43,6 +42,7 @@ type stagedRange struct {
 // ingester takes live ranges and packs through verification and the gate into the store.
 type ingester struct {
 	loop     eventloop.Loop
+	yield    func()
 	self     network.Peer
 	store    *blockstore.Store
 	verifier block.Verifier
@@ -136,7 +136,7 @@ func (in *ingester) admitStaged(now time.Time) {
 	in.mergeStaged()
 	in.verifyStaged()
 	for index := range in.staged {
-		yield.ToPoller()
+		in.yield()
 		staged := &in.staged[index]
 		member := in.getSource(staged).Member
 		if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
@@ -327,7 +327,7 @@ func (in *ingester) recordDelivery(staged *stagedRange, isFresh bool, now time.T
 func (in *ingester) drainGate(now time.Time) {
 	var ranges []*block.HashedRange
 	err := in.gate.Drain(func(group []*causal.Entry) error {
-		yield.ToPoller()
+		in.yield()
 		ranges = ranges[:0]
 		for _, entry := range group {
 			ranges = append(ranges, entry.Range)

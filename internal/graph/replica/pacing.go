@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
@@ -79,6 +80,13 @@ func (p *pacing) setActiveCreators(count int) {
 }
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }
+
+// yieldUnlessBusy lets appends interrupt a tick. On a node that is short of CPU time they wait, and so share more work.
+func (p *pacing) yieldUnlessBusy() {
+	if 2*p.getDelay() < p.baseInterval {
+		yield.ToPoller()
+	}
+}
 
 func (p *pacing) isSaturated() bool { return p.getDelay() >= p.baseInterval }
 

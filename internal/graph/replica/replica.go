@@ -173,7 +173,7 @@ func (r *Replica) createComponents() {
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
-		space: r.options.Space, stages: r.options.Stages,
+		space: r.options.Space, stages: r.options.Stages, yield: r.pacing.yieldUnlessBusy,
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)

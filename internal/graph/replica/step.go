@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
@@ -66,7 +65,7 @@ func (r *Replica) receiveFromLinks(isSiblingsOnly bool, now time.Time) {
 		if isSiblingsOnly && !isSibling {
 			continue
 		}
-		yield.ToPoller()
+		r.pacing.yieldUnlessBusy()
 		// Siblings' frames drive the phases, and a standby link has too few to be worth a read per tick.
 		open.poll(r.ticker.isContinuous && !isSibling && (!open.link.IsStandby() || open.neighbor.IsTicking()))
 		if !r.receiveMessages(open, now) {
@@ -91,7 +90,7 @@ func (r *Replica) sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bo
 		if open.neighbor.IsSibling() != isSiblings || isTick && r.skipsTick(open, now) {
 			continue
 		}
-		yield.ToPoller()
+		r.pacing.yieldUnlessBusy()
 		isBusy = r.queueMessages(open, now) || isBusy
 		if isTick {
 			r.sendTick(open)
