@@ -48,7 +48,7 @@ func (c *Client) getAppendStream(n *node, isLarge bool) *appendStream {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
 		s.timer, s.isLarge = timer, isLarge
-		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
+		s.workers.Go(func() { s.fail(s.run(ctx, n, c.followLeaderHint)) })
 		s.workers.Go(func() {
 			if err := c.waitUntilUnready(
 				ctx,
@@ -134,8 +134,8 @@ func (s *appendStream) takeUnsent() (request *lacev1.StreamAppendRequest, delay 
 }
 
 // run opens the stream and delivers responses until it fails.
-func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient, onLeaderHint func(uint32)) error {
-	stream, err := service.StreamAppend(ctx)
+func (s *appendStream) run(ctx context.Context, target *node, onLeaderHint func(uint32)) error {
+	stream, err := target.service.StreamAppend(ctx)
 	if err != nil {
 		return err
 	}
@@ -149,6 +149,9 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 		response, err := stream.Receive()
 		if err != nil {
 			return err
+		}
+		if response.GetBusy() {
+			target.liveness.busyAt.Store(time.Now().UnixNano())
 		}
 		if response.LeaderIndex != nil {
 			onLeaderHint(response.GetLeaderIndex())

@@ -47,6 +47,7 @@ type fakeNode struct {
 	// pause blocks the node's socket reads while it is locked, as SIGSTOP would.
 	pause sync.RWMutex
 
+	isBusy         atomic.Bool
 	isUnavailable  atomic.Bool
 	dropsResponses atomic.Bool
 	recordCount    atomic.Int64
@@ -143,6 +144,7 @@ func (n *fakeNode) StreamAppend(_ context.Context, stream lacev1.LaceServiceStre
 			return err
 		}
 		response := &lacev1.StreamAppendResponse{BatchId: request.GetBatchId(), LeaderIndex: new(n.cluster.leader.Load())}
+		response.Busy = n.isBusy.Load()
 		for _, record := range request.GetRecords() {
 			response.Results = append(response.Results, n.appendRecord(record))
 		}

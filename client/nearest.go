@@ -15,6 +15,8 @@ const (
 	nearFactor        = 4
 	// nearCheckInterval separates the health checks of a node that may be near.
 	nearCheckInterval = 2 * time.Second
+	// busyDuration is how long a follower that is short of CPU time is spared the appends.
+	busyDuration = 10 * time.Second
 	// distanceInterval separates the readings of a connection's round trip.
 	distanceInterval = time.Second
 )
@@ -25,6 +27,8 @@ type proximity struct {
 	distance atomic.Int64
 	// checkedAt is the Unix time, in nanoseconds, of the latest failure or health check for selectAppendNode.
 	checkedAt atomic.Int64
+	// busyAt is that of the node's latest response with the flag busy.
+	busyAt atomic.Int64
 }
 
 func (p *proximity) getDistance() time.Duration { return time.Duration(p.distance.Load()) }
@@ -39,11 +43,14 @@ func (c *Client) selectAppendNode(leaderIndex int, now time.Time) int {
 		distance := candidate.liveness.getDistance()
 		return distance > 0 && nearFactor*distance <= leaderDistance
 	}
-	if index := int(c.preferred.Load()); isNear(c.nodes[index]) && !c.nodes[index].isAvoided(now) {
+	isSpared := func(candidate *node) bool {
+		return candidate.isAvoided(now) || time.Duration(now.UnixNano()-candidate.liveness.busyAt.Load()).Abs() < busyDuration
+	}
+	if index := int(c.preferred.Load()); isNear(c.nodes[index]) && !isSpared(c.nodes[index]) {
 		return index
 	}
 	for index, candidate := range c.nodes {
-		if candidate.isAvoided(now) || candidate.liveness.getDistance() > 0 && !isNear(candidate) {
+		if isSpared(candidate) || candidate.liveness.getDistance() > 0 && !isNear(candidate) {
 			continue
 		}
 		if candidate.checkServing(now) && isNear(candidate) {

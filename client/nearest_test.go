@@ -87,3 +87,15 @@ func TestLargeAppendGoesToTheLeaderOnAnotherStream(t *testing.T) {
 		t.Errorf("the leader has got %d records, expected one on the stream for large calls", count)
 	}
 }
+
+func TestAppendsLeaveANearFollowerThatIsBusy(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.leader.Store(1)
+	api := cluster.newDistantClient(t, [clusterSize]time.Duration{time.Microsecond, time.Second, time.Second})
+	cluster.appendUntil(t, api, 0, 200)
+	cluster.nodes[0].isBusy.Store(true)
+	cluster.appendUntil(t, api, 1, 200)
+	cluster.nodes[0].isBusy.Store(false)
+	api.nodes[0].liveness.busyAt.Add(-int64(busyDuration))
+	cluster.appendUntil(t, api, 0, 200)
+}

@@ -551,10 +551,12 @@ type StreamAppendResponse struct {
 	BatchId uint64                 `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
 	// One result per record from first_index, in request order.
 	Results []*AppendResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
-	// The index of the node that orders appends, if known. Sending to it saves one hop.
+	// The index of the node that orders appends, if known. Sending to it saves packets.
 	LeaderIndex *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
 	// The index in the request of the first result's record. It is 0 unless independent_count was set.
-	FirstIndex    uint32 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstIndex uint32 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The node is short of CPU time. Unless it leads, the client should send its appends to the leader for a while.
+	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *StreamAppendResponse) GetFirstIndex() uint32 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *StreamAppendResponse) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 // Metadata is the part of a record that erasure keeps.
@@ -1028,13 +1037,14 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\x13StreamAppendRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\x12+\n" +
-	"\x11independent_count\x18\x03 \x01(\rR\x10independentCount\"\xbc\x01\n" +
+	"\x11independent_count\x18\x03 \x01(\rR\x10independentCount\"\xd0\x01\n" +
 	"\x14StreamAppendResponse\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.lace.v1.AppendResultR\aresults\x12&\n" +
 	"\fleader_index\x18\x03 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x1f\n" +
 	"\vfirst_index\x18\x04 \x01(\rR\n" +
-	"firstIndexB\x0f\n" +
+	"firstIndex\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busyB\x0f\n" +
 	"\r_leader_index\"\x9a\x01\n" +
 	"\bMetadata\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +

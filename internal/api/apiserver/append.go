@@ -160,6 +160,7 @@ func (s *recordService) sendResults(
 				BatchId:    batch.id,
 				FirstIndex: uint32(part.firstIndex),
 				Results:    s.describeResults(part),
+				Busy:       s.Sequencer.IsBusy(),
 			}
 			if index, isKnown := s.Sequencer.LeaderIndex(); isKnown {
 				response.LeaderIndex = new(uint32(index))

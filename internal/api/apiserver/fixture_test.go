@@ -227,6 +227,8 @@ type fakeSequencer struct {
 	erasureCount atomic.Int64
 }
 
+func (s *fakeSequencer) IsBusy() bool { return false }
+
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
 func (s *fakeSequencer) Status() sequencer.Status {
 	return sequencer.Status{IsReadOnly: s.isReadOnly.Load(), HasSiblingWithSpace: s.hasSiblingWithSpace.Load()}

@@ -74,6 +74,7 @@ type Sequencer interface {
 	OverridePeers()
 	ExcludePeers(members []block.MemberID)
 	LeaderIndex() (int, bool)
+	IsBusy() bool
 	Status() sequencer.Status
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/salvora/blocklace/internal/own/cluster"
+
 	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
@@ -27,6 +29,9 @@ func (s *Sequencer) LeaderIndex() (int, bool) {
 	defer s.statusMutex.Unlock()
 	return s.status.LeaderIndex, s.status.LeaderIndex >= 0
 }
+
+// IsBusy reports that the node is short of CPU time, so that appends should go to the leader.
+func (s *Sequencer) IsBusy() bool { return s.graph.GetProcessingDelay() >= cluster.BusyDelay }
 
 func (s *Sequencer) updateStatus() {
 	chain := s.chain
