@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
@@ -48,14 +49,27 @@ type timedProposal struct {
 // asking the other too.
 func (n *Node) SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration) {
 	nodeIndex = NoNode
-	if batched := n.batcher.batchedFollower; batched != nil {
-		nodeIndex = n.siblings.getOther(batched).nodeIndex
+	if fast := n.batcher.getFastFollower(); fast != nil {
+		nodeIndex = fast.nodeIndex
 	}
 	return nodeIndex, n.batcher.getHedgeDelay()
 }
 
+// getFastFollower returns the follower that is not batched while the other is, or nil.
+func (b *batcher) getFastFollower() *sibling {
+	if b.batchedFollower == nil {
+		return nil
+	}
+	return b.siblings.getOther(b.batchedFollower)
+}
+
+// getHedgeDelay spares a slow follower the hedges that it would not win.
 func (b *batcher) getHedgeDelay() time.Duration {
-	return min(max(hedgeFactor*b.commitLatency, minHedgeDelay), maxHedgeDelay)
+	delay := max(hedgeFactor*b.commitLatency, minHedgeDelay)
+	if b.batchedFollower != nil {
+		delay = max(delay, b.batchedFollower.follower.report.ProcessingDelay)
+	}
+	return min(delay, maxHedgeDelay)
 }
 
 func (b *batcher) reset() {
@@ -63,19 +77,25 @@ func (b *batcher) reset() {
 	b.proposals = nil
 }
 
-// tick batches the slower follower, if both are responsive.
+// tick batches the follower that is not the fastest of the responsive followers. A saturated one sends no report.
 func (b *batcher) tick(followers []*sibling) {
 	b.batchedFollower = nil
-	if len(followers) == len(b.siblings) {
-		b.batchedFollower = followers[1]
+	if len(followers) == 0 {
+		return
+	}
+	other := b.siblings.getOther(followers[0])
+	if other.isAdmitted && !other.isLowOnSpace && b.consensus.getProgress(other).State == tracker.StateReplicate {
+		b.batchedFollower = other
 	}
 }
 
-// handleLowSpace ends the batching at once. The follower may not complete a quorum, and until it has refused an entry
-// it stores the published blocks.
-func (b *batcher) handleLowSpace(peer *sibling) {
-	b.batchedFollower, peer.follower.reportExpiryTick = nil, 0
-	b.flushEntries()
+// handleSpaceReport ends the batching at once for a follower that is low on space. It may not complete a quorum, and
+// until it has refused an entry it stores the published blocks.
+func (b *batcher) handleSpaceReport(peer *sibling, report *clusterwire.SpaceReport) {
+	if peer.isLowOnSpace = report.IsLow; report.IsLow {
+		b.batchedFollower, peer.follower.reportExpiryTick = nil, 0
+		b.flushEntries()
+	}
 }
 
 func (b *batcher) recordProposal(index uint64) {

@@ -59,6 +59,8 @@ type session struct {
 	silentTicks int
 	// confirmedLast is the last entry in its latest answer to this node's recovery, or nil if that was unconfirmed.
 	confirmedLast *raftlog.Position
+	// isLowOnSpace is from its last SpaceReport.
+	isLowOnSpace bool
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// isStopping is set by its StopQuery, and stopAnswer is its latest answer to this node's.

@@ -533,8 +533,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		n.handleRelayedRelease(peer, message)
 		return nil
 	case *clusterwire.ConfirmationQuery, *clusterwire.SpaceReport:
-		if report, isReport := message.(*clusterwire.SpaceReport); isReport && report.IsLow {
-			n.batcher.handleLowSpace(peer)
+		if report, isReport := message.(*clusterwire.SpaceReport); isReport {
+			n.batcher.handleSpaceReport(peer, report)
 		}
 		// They withdraw a confirmation and stop appends, which a recovering node must not miss.
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)

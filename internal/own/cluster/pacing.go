@@ -13,9 +13,8 @@ const (
 	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
 	maxUnsyncedBytes = 32 << 20
 
-	// roundsPerDelay is the number of rounds per processing delay of the node. So a node with spare CPU time delays
-	// hardly any request, and a saturated one still spaces its rounds widely.
-	roundsPerDelay = 4
+	// BusyDelay is the processing delay from which a node's CPU time matters more than the latency of its appends.
+	BusyDelay = SaturatedDelay / 2
 	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
 	maxRoundSpacing = 40 * time.Millisecond
 )
@@ -38,7 +37,23 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 	}
 	isOverlapping := size.RequestCount > 1 || uncommittedCount > 0
 	delay, _ := n.options.Application.GetLoad()
-	return n.pacer.admitRound(min(delay/roundsPerDelay, maxRoundSpacing), isOverlapping)
+	if fast := n.batcher.getFastFollower(); fast != nil {
+		delay = max(delay, fast.follower.report.ProcessingDelay)
+	}
+	return n.pacer.admitRound(computeSpacing(delay), isOverlapping)
+}
+
+// AdmitForwarding is AdmitEntry for the proposals that a follower sends to the leader.
+func (n *Node) AdmitForwarding(isOverlapping bool) bool {
+	delay, _ := n.options.Application.GetLoad()
+	return n.pacer.admitRound(computeSpacing(delay), isOverlapping)
+}
+
+// computeSpacing gives a busy node one round per processing delay. Below BusyDelay the spacing falls with the square,
+// so a node with spare CPU time delays hardly any request.
+func computeSpacing(delay time.Duration) time.Duration {
+	delay = min(delay, maxRoundSpacing)
+	return delay * min(delay, BusyDelay) / BusyDelay
 }
 
 // Propose appends an entry to the leader's log, and reports false if Raft has dropped it. stageID is the result of
@@ -53,9 +68,8 @@ func (n *Node) Propose(data []byte, stageID uint64) bool {
 	return true
 }
 
-// pacer spaces the leader's entries by a part of the node's processing delay. A round costs the same packets and fsyncs
-// whatever it carries, so the busier the node, the fewer and larger its rounds. A request that overlaps no other is
-// never delayed. See journal/append-path.md.
+// pacer spaces the rounds of a node. A round costs the same packets and fsyncs whatever it carries, so the busier the
+// node, the fewer and larger its rounds. A request that overlaps no other is never delayed. See journal/append-path.md.
 type pacer struct {
 	executor          *Executor
 	nextRoundAt       time.Time

@@ -126,7 +126,9 @@ func TestResigningLeaderDoesNotChooseALaggingFollower(t *testing.T) {
 func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
 	testtool.SkipIfShort(t)
 	t.Parallel()
-	for delay, expected := range map[time.Duration]uint64{20 * time.Millisecond: 200, time.Second: 25} {
+	for delay, expected := range map[time.Duration]uint64{
+		5 * time.Millisecond: 400, 10 * time.Millisecond: 100, time.Second: 25,
+	} {
 		c := newCluster(t, 1)
 		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
 		c.startAll()

@@ -21,6 +21,7 @@ type clusterNode interface {
 	AwaitLeadership(request cluster.Request, run func() error)
 
 	AdmitEntry(size cluster.EntrySize) bool
+	AdmitForwarding(isOverlapping bool) bool
 	Propose(data []byte, stageID uint64) bool
 	StageContent(parts [][]byte) (id uint64)
 	IsStaged(id uint64) bool

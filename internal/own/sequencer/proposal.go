@@ -123,6 +123,9 @@ func (p *proposer) submit() {
 		return
 	}
 	p.withdrawUncheckable()
+	if len(p.unsent) == 0 || !p.node.IsLeader() && !p.node.AdmitForwarding(len(p.sent)+len(p.unsent) > 1) {
+		return
+	}
 	for _, pending := range p.unsent {
 		p.lastSerial++
 		pending.Origin, pending.Serial = p.processID, p.lastSerial

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -78,6 +79,40 @@ func TestAppendsAtBothFollowersInTurnTakeNoMoreFrames(t *testing.T) {
 	_, expected := c.measureAppends(first)
 	if _, frames := c.measureAppends(first, second); frames > expected+0.2 {
 		t.Errorf("an append takes %.2f frames, expected %.2f", frames, expected)
+	}
+}
+
+// countSyncsUnderLoad appends at origin every millisecond for a second, and returns the fsyncs of counted.
+func (c *cluster) countSyncsUnderLoad(origin, counted *node) uint64 {
+	c.clock.RunFor(time.Second)
+	earlierCount := counted.Status().Counters.SyncCount
+	for range 1000 {
+		origin.startAppend(c.newRequest())
+		c.clock.RunFor(time.Millisecond)
+	}
+	return counted.Status().Counters.SyncCount - earlierCount
+}
+
+func TestBusyFollowerHasFewRoundsInEveryRole(t *testing.T) {
+	const delay, maxRoundCount = 20 * time.Millisecond, 60
+	for name, prepare := range map[string]func(leader, busy, other *node) (origin *node){
+		"as the origin": func(_, busy, _ *node) *node { return busy },
+		"as the faster follower": func(leader, _, other *node) *node {
+			other.processingDelay = 2 * delay
+			return leader
+		},
+		"without a report": func(leader, busy, _ *node) *node {
+			busy.staleness = errors.New("the graph lags")
+			return leader
+		},
+	} {
+		c := newCluster(t, 1)
+		c.startSites()
+		leader, busy, other := c.getRoles()
+		busy.processingDelay = delay
+		if count := c.countSyncsUnderLoad(prepare(leader, busy, other), busy); count > maxRoundCount {
+			t.Errorf("%s, the node makes %d fsyncs in a second, expected at most %d", name, count, maxRoundCount)
+		}
 	}
 }
 
