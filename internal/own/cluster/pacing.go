@@ -53,7 +53,7 @@ func (n *Node) AdmitForwarding(isOverlapping bool) bool {
 // so a node with spare CPU time delays hardly any request.
 func computeSpacing(delay time.Duration) time.Duration {
 	delay = min(delay, maxRoundSpacing)
-	return delay * min(delay, BusyDelay) / BusyDelay
+	return time.Duration(float64(delay) * min(delay.Seconds()/BusyDelay.Seconds(), 1))
 }
 
 // Propose appends an entry to the leader's log, and reports false if Raft has dropped it. stageID is the result of

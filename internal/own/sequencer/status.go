@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/internal/own/cluster"
-
 	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
