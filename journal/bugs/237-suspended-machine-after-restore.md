@@ -13,6 +13,6 @@
   until a peer has its last own block, or `lace override siblings`. Two surviving machines confirm each other, so only new mesh
   certificates keep those out. See also [303](303-old-node-displaces-peer-links.md).
 - **Gaps in the fix.** See [275](275-lagging-suspended-node-shows-old-graph.md) and [299](299-old-site-convicts-despite-new-certificates.md).
-- **What remains.** Two old machines or disks are a quorum with the signing key, and see what two survivors of a crash see. If they
+- **What remains.** Two old machines or disks without a current node are a quorum, and see what two survivors of a crash see. If they
   waited for the third node, an organization would not survive the loss of one. Their peers could refuse them, which new mesh
   certificates achieve. `testdata/known-issues/two_old_disks_convict_after_restore.py` shows it.

@@ -347,6 +347,20 @@ func TestFaultsAndLeaderChangesLoseNoCompleteRound(t *testing.T) {
 	}
 }
 
+func TestDeposedLeaderDeletesNothingThatItsSuccessorNeeds(t *testing.T) {
+	f := newFixture(t)
+	deposed := f.electLeader()
+	f.appendRecords(fanOut, 0)
+	deposed.completeRound()
+	f.erase(1)
+	lateSnapshot, successor := f.takeSnapshot(), f.electLeader()
+	requireNoError(t, successor.load(t.Context(), f.takeSnapshot()))
+	_, err := deposed.runRound(t.Context(), lateSnapshot, f.now)
+	requireNoError(t, err)
+	successor.completeRound()
+	f.checkRestore()
+}
+
 func TestBackupIsNotReplacedWithAnotherKeyOrLog(t *testing.T) {
 	f := newFixture(t)
 	f.appendRecords(5, 0)

@@ -127,7 +127,13 @@ func TestRestoreEndsBesideACutLinkAtTheOnlyNodeWithTheSigningKey(t *testing.T) {
 	if !*runsKnownIssues {
 		t.Skip("it is expected to fail; -known-issues runs it")
 	}
-	c := startCluster(t, 1)
+	for seed := range uint64(8) { // The first leader differs.
+		checkRestoreBesideACutLink(t, seed)
+	}
+}
+
+func checkRestoreBesideACutLink(t *testing.T, seed uint64) {
+	c := startCluster(t, seed)
 	empty := c.nodes[0].takeBackup()
 	id := c.nodes[0].appendRecords(1)[0]
 	newer := c.nodes[0].takeBackup()

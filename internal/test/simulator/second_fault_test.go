@@ -69,6 +69,10 @@ func TestRecordSurvivesTheLossOfTwoDisks(t *testing.T) {
 	o.hasLostTwoDisks = true
 	heal()
 	o.Start()
+	s.Clock.RunFor(5 * time.Second)
+	for _, node := range o.Nodes { // `lace recover` waits for peers, and this member has none.
+		node.Core().Sequencer.OverridePeers()
+	}
 	s.WaitUntilReady()
 	s.CheckFinalState()
 }
