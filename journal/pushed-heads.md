@@ -28,6 +28,8 @@ sibling's heads with its own. The store keeps its chains in the order of their l
   lagging node's heads from disk.
 - **Packets.** A push joins the next tick's frame if the receiver has had no waiter for 2 s, or the third node has already pushed the same heads. Otherwise it has its own
   packet, since waiting for the frame costs most of a tick.
+- **The frontier barrier** still takes a round trip, but its answer no longer lists all heads: the sibling pushes its changes and sets a flag.
+  A node keeps the pushed heads that it is not known to hold. At 100 decisions/s the busiest node's input fell from 6.1 to 4.3 MB/s (one run each).
 - **Tips** come from confirmed heads, with no message. **References** still ask one sibling once: a revocation that a client has seen must
   refuse them, which only a round trip after the request can show. Their repeats now wait for pushes.
 
@@ -61,8 +63,8 @@ A query is answered after the asking node's fsync. A push can precede it, and be
 | TCP segments per second on the machine | 9,701 | 8,919 |
 | Median node, CPU ms/s (the machine was busier before) | 231 | 192 |
 
-With idle cores and no distance between siblings there was little to gain. The gain on VMs was not measured by itself; the
-prototype's was from 246 / 386 to 223 / 349 ms at the last organization.
+With idle cores and no distance between siblings there was little to gain. On 495 VMs, together with the other changes of the live path, the
+wait for the second holder at the last node fell from 147 to 16 ms. The prototype's own gain was from 246 / 386 to 223 / 349 ms at the last organization.
 
 With 300 members, 2 ms between siblings and a frontier watch at each node, two runs each:
 

@@ -25,6 +25,8 @@ type pushState struct {
 	receivedCount uint64
 	// hasWaiters is that of the last one received.
 	hasWaiters bool
+	// unchecked has the creators whose latest head this node is not known to hold.
+	unchecked []*creatorState
 }
 
 // report is what one link has said about one creator.
@@ -38,6 +40,8 @@ type report struct {
 	receivedAt uint64
 	// isDenied is set if the two nodes have since turned out to hold different branches.
 	isDenied bool
+	// isUnchecked is set while the creator is in pushState.unchecked.
+	isUnchecked bool
 }
 
 // pushHeads follows each fsync. With isFrameDue, queueHeads will soon be called for each sibling.
@@ -65,20 +69,24 @@ func (h *holders) isPushUrgent(recipient *Link) bool {
 
 // queueHeads adds the heads that have become durable since the last call to the sibling's next frame.
 func (h *holders) queueHeads(recipient *Link) {
+	if !recipient.IsFull() || h.options.Loop.Now().Sub(recipient.pushes.sentAt).Abs() >= fullLinkPushInterval {
+		h.queueAllHeads(recipient)
+	}
+}
+
+// queueAllHeads is queueHeads even on a full link. It reports whether the sibling will then know all main heads.
+func (h *holders) queueAllHeads(recipient *Link) (isComplete bool) {
 	state := &recipient.pushes
 	if recipient.Link.Version() < protocol.V5 {
-		return
+		return false
 	}
 	heads, version := h.durable.AppendChangedMainHeads(h.pushedHeads[:0], state.sentVersion)
 	h.pushedHeads = heads
 	// isCounted follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
-	if len(heads) == 0 || !h.links.isCounted(recipient) {
-		return
+	if isCounted := h.links.isCounted(recipient); !isCounted || len(heads) == 0 {
+		return isCounted
 	}
 	now := h.options.Loop.Now()
-	if recipient.IsFull() && now.Sub(state.sentAt).Abs() < fullLinkPushInterval {
-		return
-	}
 	state.sentVersion, state.sentAt = version, now
 	message := wire.DurableHeads{Heads: heads, HasWaiters: isRecentDemand(h.demandedAt.Load(), now)}
 	for _, creator := range h.durable.ListForked() {
@@ -87,6 +95,21 @@ func (h *holders) queueHeads(recipient *Link) {
 		}
 	}
 	recipient.Send(&message)
+	return true
+}
+
+// listUncheckedHeads returns the sibling's pushed heads, less those that memory shows to be durable here.
+func (h *holders) listUncheckedHeads(sibling *Link) (heads []block.ID) {
+	sibling.pushes.unchecked = slices.DeleteFunc(sibling.pushes.unchecked, func(creator *creatorState) bool {
+		reported := &creator.reports[sibling.nodeIndex]
+		if reported.hasForks || reported.latest == creator.own || h.durable.IsRecentMainBlock(reported.latest) {
+			reported.isUnchecked = false
+			return true
+		}
+		heads = append(heads, reported.latest)
+		return false
+	})
+	return heads
 }
 
 // handleHeads takes a sibling's push. An error means that the sibling has broken the protocol.
@@ -100,7 +123,8 @@ func (h *holders) handleHeads(sender *Link, message *wire.DurableHeads) error {
 	h.mutex.Lock()
 	for _, id := range message.Forked {
 		creator := h.getCreatorLocked(id)
-		creator.reports[sender.nodeIndex] = report{hasForks: true, receivedAt: sender.pushes.receivedCount}
+		reported := &creator.reports[sender.nodeIndex]
+		*reported = report{hasForks: true, receivedAt: sender.pushes.receivedCount, isUnchecked: reported.isUnchecked}
 		creator.requireQueries()
 		sender.queries.isSweepDue = true
 	}
@@ -112,6 +136,9 @@ func (h *holders) handleHeads(sender *Link, message *wire.DurableHeads) error {
 			continue
 		}
 		reported.latest, reported.receivedAt, reported.isDenied = head, sender.pushes.receivedCount, false
+		if !reported.isUnchecked {
+			sender.pushes.unchecked, reported.isUnchecked = append(sender.pushes.unchecked, creator), true
+		}
 		if slices.Contains(forked, head.Creator) {
 			sender.queries.isSweepDue = true
 		} else if head.Sequence > creator.confirmed.Sequence {

@@ -154,6 +154,9 @@ func (f *siblingFrontiers) buildAnswer(sibling *Link) *wire.FrontierAnswer {
 		if answer.IsTruncated = len(answer.Heads) > wire.MaxFrontierHeadCount; !answer.IsTruncated {
 			return answer
 		}
+	} else if answer.AreHeadsPushed = f.holders.queueAllHeads(sibling); answer.AreHeadsPushed {
+		// The sibling holds the same blocks of the forked creators, and the pushes name all other heads.
+		return answer
 	}
 	answer.Heads = f.durable.MainHeads()
 	return answer
@@ -197,12 +200,24 @@ func (f *siblingFrontiers) handleAnswer(sender *Link, answer *wire.FrontierAnswe
 		})
 		f.finishQuery(sender)
 	}
+	if answer.AreHeadsPushed {
+		answer.Heads = f.holders.listUncheckedHeads(sender)
+	}
+	// A head beyond the main branch of a creator without forks needs no lookup.
+	answer.Heads = slices.DeleteFunc(answer.Heads, func(head block.ID) bool {
+		isMissing := head.Sequence > f.durable.Head(head.Creator).Sequence && !f.durable.HasForks(head.Creator)
+		if isMissing {
+			frontier.missing = append(frontier.missing, head)
+		}
+		return isMissing
+	})
 	if len(answer.Heads) == 0 {
 		deliver()
 		return nil
 	}
 	f.loop.Offload(func() {
-		frontier.missing = slices.DeleteFunc(answer.Heads, func(head block.ID) bool { return isReached(f.durable, head) })
+		isHeld := func(head block.ID) bool { return isReached(f.durable, head) }
+		frontier.missing = append(frontier.missing, slices.DeleteFunc(answer.Heads, isHeld)...)
 	}, deliver)
 	return nil
 }

@@ -254,3 +254,35 @@ func TestPushesJoinTheFramesOfTicksUnlessASiblingHasWaiters(t *testing.T) {
 		t.Errorf("%d pushes have a frame of their own without waiters and %d with, expected none and some", without, with)
 	}
 }
+
+func TestFrontierBarrierCostsOnlyTheChangedHeads(t *testing.T) {
+	m := newMesh(t, 6, 1)
+	m.runLoad(200*time.Millisecond, listIndexes(6)...)
+	m.expectConvergence(5 * time.Second)
+	m.RunFor(time.Second)
+	lagging, headCount := m.getNode(0, 0), 0
+	m.tap = func(_, to network.Peer, frame []byte) {
+		for to == lagging.peer && len(frame) > 0 {
+			var message wire.Message
+			message, frame, _ = wire.Decode(frame, protocol.Current)
+			switch message := message.(type) {
+			case *wire.DurableHeads:
+				headCount += len(message.Heads)
+			case *wire.FrontierAnswer:
+				headCount += len(message.Heads)
+			}
+		}
+	}
+	lagging.SetIngestPaused(true)
+	m.publish(1, 1)
+	m.expectExposed(5*time.Second, m.nodes[1:3], m.chains[1].Head())
+	isOther := func(creator block.MemberID) bool { return creator != m.chains[1].Head().Creator }
+	for range 3 {
+		if m.tryFrontierBarrier(lagging, selectAllCreators) || !m.tryFrontierBarrier(lagging, isOther) {
+			t.Fatal("expected the barrier to wait for one creator only")
+		}
+	}
+	if expected := network.NodeCount - 1; headCount != expected {
+		t.Errorf("the siblings have sent %d heads, expected %d", headCount, expected)
+	}
+}

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/salvora/blocklace/internal/base/binenc"
+import (
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/protocol"
+)
 
 // List limits. A message that exceeds one is malformed.
 const (
@@ -341,6 +344,9 @@ func (m *FrontierAnswer) code(c *codec) {
 	binenc.CodeList(&c.Codec, &m.Heads, MaxFrontierHeadCount, c.codeID)
 	c.CodeBool(&m.IsTruncated)
 	c.CodeBool(&m.HoldsThird)
+	if c.Version >= protocol.V5 {
+		c.CodeBool(&m.AreHeadsPushed)
+	}
 }
 
 func (m *FetchCredit) code(c *codec) {

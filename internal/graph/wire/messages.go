@@ -281,6 +281,8 @@ type FrontierAnswer struct {
 	IsTruncated bool
 	// HoldsThird reports that the sender has reached the frontier that the link's first NeedsThird asked for.
 	HoldsThird bool
+	// AreHeadsPushed replaces Heads by those of the link's DurableHeads so far. It exists from protocol.V5.
+	AreHeadsPushed bool
 }
 
 // FetchCredit adds to a fetch's credit.
