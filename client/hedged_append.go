@@ -23,6 +23,8 @@ const (
 	hedgeBytesPerSecond = 4_000_000 / 8
 	// responseTimeLifetime is how long a response time describes a node that gets no appends.
 	responseTimeLifetime = 10 * time.Second
+	// overdueWaitDivisor shortens the hedge delay to the wait for an overdue node's receipt, which adds to a failover.
+	overdueWaitDivisor = 15
 	// resumeDelay lets a client that has itself stalled read the responses that have arrived meanwhile.
 	resumeDelay = 10 * time.Millisecond
 )
@@ -162,7 +164,7 @@ func (a *appendCall) awaitHedged(ctx context.Context) (results []*lacev1.AppendR
 	// A duplicate may be one of the other attempt. An overdue node is not waited for long.
 	timeout := a.retry.client.getMinAppendHedgeDelay()
 	if first != a.attempt {
-		timeout /= silenceSteps
+		timeout /= overdueWaitDivisor
 	}
 	if isRefused || isDuplicate && second.waitFor(ctx, timeout) {
 		return a.mergeResults(ctx, results, second), true

@@ -16,7 +16,8 @@ on VMs whose hosts stall them for up to 600.
 | The leader's mesh ticks as the signal | Rejected on paper: free of packets, but an idle mesh has no ticks, and their interval follows the load |
 | Suspicion only while a request waits | Rejected on paper: the client's hedge delay then adds to the timeout |
 | A fixed timeout of 275 ms | Deposes stalling leaders; see the table |
-| **275 ms, or six times the longest recent stall** | Chosen |
+| 275 ms, or six times the longest recent stall | Left 5 ms of the 400 in one run on a busy machine |
+| **The same from 250 ms** | Chosen |
 
 The leader sends a two-byte keepalive every 50 ms to a follower that got nothing else. It is a `FrameReceipt`, which
 `e5fe6420` counts as contact too; a leader of that release shows gaps of 150 ms, and so gets a timeout of 450. A follower
@@ -30,10 +31,12 @@ lose half of their time). The timeout of 900 ms causes none of these:
 | Longest stall, mean share lost | 300 ms, 1.5% | 300 ms, 5% | 600 ms, 1.5% | 600 ms, 5% |
 |---|---|---|---|---|
 | Fixed | 2 | 9 | 9 | 31 |
-| Adaptive | 0 | 0 | 5 | 4 |
+| Adaptive from 275 ms | 0 | 0 | 5 | 4 |
+| Adaptive from 250 ms, on later code | 1 | 0 | 3 | 1 |
 
 A leader that loses 60% of its time in stalls of 5 to 400 ms was deposed in 8 of 8 runs of 30 s with the fixed timeout, and in 0 of 60
 with the adaptive one. What remains is the first long stall of a node that had been punctual, which nothing can tell from a pause.
+On 495 real VMs, one follower suspected its leader at most once per run of 22 s, with 275 ms.
 
 ## The client
 

@@ -56,7 +56,7 @@ type election struct {
 	leaderlessTermCount int
 	hasResigned         bool
 	abstentionTicks     int
-	// isLeaderSuspected is set from suspectLeader until the node has a leader again.
+	// isLeaderSuspected is set from suspectLeader or handleLeaderLoss until the node has a leader again.
 	isLeaderSuspected bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
 	unheardTicks int
@@ -196,6 +196,7 @@ func (e *election) stepDown() {
 func (e *election) handleLeaderLoss() {
 	rank := e.getSuccessorRank(getNodeIndex(e.consensus.leader))
 	term := e.consensus.term
+	e.isLeaderSuspected = true
 	e.forgetLeader()
 	e.Executor.Schedule(disconnectDelay*time.Duration(1+4*rank), func() error {
 		if e.consensus.leader == raft.None && e.consensus.term == term {

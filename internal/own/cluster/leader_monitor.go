@@ -14,7 +14,7 @@ const (
 	// maxHealthyGap is the longest time between two frames of a leader that does not stall.
 	maxHealthyGap = keepaliveInterval * 3 / 2
 	// minLeaderTimeout is the silence after which a follower suspects a leader that has never stalled.
-	minLeaderTimeout = 275 * time.Millisecond
+	minLeaderTimeout = 250 * time.Millisecond
 	// maxLeaderTimeout is the ordinary election timeout. A longer silence is an outage, which predicts no further one.
 	maxLeaderTimeout = campaignTicks * TickInterval
 	// stallFactor is the ratio of the timeout to the longest recent stall. The stalls of a VM have a heavy tail.

@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-func TestSilentLeaderIsReplacedWithin350Milliseconds(t *testing.T) {
+func TestSilentLeaderIsReplacedWithin300Milliseconds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
 		c := startCluster(t, seed)
@@ -25,8 +25,8 @@ func TestSilentLeaderIsReplacedWithin350Milliseconds(t *testing.T) {
 			c.isolate(leader)
 		}
 		[]*node{first, second}[seed/4%2].appendRecords(1)
-		if elapsed := c.clock.Elapsed() - start; elapsed > 350*time.Millisecond || first.Status().Term != term+1 {
-			t.Errorf("seed %d: an append took %v and %d terms, expected at most 350 ms and 1",
+		if elapsed := c.clock.Elapsed() - start; elapsed > 300*time.Millisecond || first.Status().Term != term+1 {
+			t.Errorf("seed %d: an append took %v and %d terms, expected at most 300 ms and 1",
 				seed, elapsed, first.Status().Term-term)
 		}
 	}
