@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect/v2"
 
@@ -14,9 +13,6 @@ import (
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
-
-// abandonCheckTimeout ends the check of an erasure that must not depend on the graph.
-const abandonCheckTimeout = 2 * barrierTimeout
 
 func (s *recordService) parseErasedIDs(texts []string) ([]block.ID, error) {
 	if err := lacev1.CheckLimit("number of ids", len(texts), lacev1.MaxEraseIDs); err != nil {
@@ -49,12 +45,12 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	if err != nil {
 		return nil, err
 	}
-	check, detail := s.checkErasable, ""
-	if request.GetAbandon() {
-		check, detail = s.checkAbandonable, "abandon"
-	}
-	if err := check(ctx, ids); err != nil {
+	if err := s.checkErasable(ctx, ids, request.GetAbandon()); err != nil {
 		return nil, err
+	}
+	detail := ""
+	if request.GetAbandon() {
+		detail = "abandon"
 	}
 	// The entry comes first, because an erasure that times out can still take effect.
 	if err := s.logEssentialAccess(ctx, "erase", detail, ids...); err != nil {
@@ -94,14 +90,13 @@ func (s *recordService) listUnrecordedErasures(ctx context.Context, ids []block.
 	return unrecorded, nil
 }
 
-func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {
+func (s *recordService) checkErasable(ctx context.Context, ids []block.ID, abandons bool) error {
 	bounded, cancel := context.WithTimeoutCause(ctx, lacev1.WriteTimeout, decisions.ErrCheckTimeout)
 	defer cancel()
-	err := s.decisions.CheckErasable(bounded, decisions.ErasureRequest{
-		IDs: ids, AwaitVerdicts: sync.OnceValue(func() error { return s.awaitVerdicts(bounded) }),
-	})
+	request := decisions.ErasureRequest{IDs: ids, AwaitVerdicts: s.awaitVerdicts, Abandons: abandons}
+	err := s.decisions.CheckErasable(bounded, request)
 	if err == nil || bounded.Err() == nil || ctx.Err() != nil {
-		s.decisions.EndCheck(ids)
+		s.decisions.EndCheck(request)
 		return err
 	}
 	message := fmt.Sprintf(
@@ -127,23 +122,4 @@ func (s *recordService) awaitVerdicts(ctx context.Context) error {
 	}
 	return connect.NewError(connect.CodeUnavailable,
 		"the node is low on disk space and can lack verdicts on these records; "+remedy)
-}
-
-// checkAbandonable refuses only an own proposal that the node finds to be open, which the member can close first.
-func (s *recordService) checkAbandonable(ctx context.Context, ids []block.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, abandonCheckTimeout)
-	defer cancel()
-	defer s.decisions.EndCheck(ids)
-	tryAwaitVerdicts := sync.OnceValue(func() error {
-		_ = s.awaitVerdicts(ctx) // The answers that the node holds still count.
-		return nil
-	})
-	err := s.decisions.CheckErasable(
-		ctx,
-		decisions.ErasureRequest{IDs: ids, AwaitVerdicts: tryAwaitVerdicts, Abandons: true},
-	)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-		return err
-	}
-	return nil
 }

@@ -94,3 +94,13 @@ func TestFullNodeErasesADisclosedRecordOnlyWithAbandon(t *testing.T) {
 		t.Errorf("%d erasures are submitted, expected 1", count)
 	}
 }
+
+func TestAbandonErasesNoRecordThatTheCheckHasNotRead(t *testing.T) {
+	f := newFixture(t)
+	_, request := f.exposeRecordsWithTerms(1, func(uint64) bool { return true })
+	request.Abandon = true
+	f.expectCode("a blocked read", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
+	if count := f.sequencer.erasureCount.Load(); count != 0 {
+		t.Errorf("%d erasures are submitted, expected 0", count)
+	}
+}

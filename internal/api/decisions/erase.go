@@ -3,6 +3,7 @@ package decisions
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -14,13 +15,16 @@ import (
 // maxSearchedAnswers bounds the pairs of a record and a member in one query, which holds the index's mutex.
 const maxSearchedAnswers = 4 << 10
 
+// abandonSearchTimeout ends the search for other members' answers in an erasure that must not depend on them.
+const abandonSearchTimeout = 2 * time.Second
+
 // ErasureRequest is the input of CheckErasable.
 type ErasureRequest struct {
 	IDs []block.ID
 	// AwaitVerdicts returns once the node holds the verdicts that its organization knows of. It runs before the absence of
 	// a verdict decides anything.
-	AwaitVerdicts func() error
-	// Abandons gives up the outcomes of other members' proposals.
+	AwaitVerdicts func(context.Context) error
+	// Abandons gives up the outcomes of other members' proposals, and the answers that the node cannot find.
 	Abandons bool
 }
 
@@ -35,8 +39,8 @@ func (s *Service) CheckErasable(ctx context.Context, request ErasureRequest) err
 	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	check := erasureCheck{s, request, s.listOtherMembers()}
-	return s.searches.resume(ctx, request.IDs, sequences, func(remaining *selection) error {
+	check := erasureCheck{Service: s, ErasureRequest: request, others: s.listOtherMembers()}
+	return s.searches.resume(ctx, request, sequences, func(remaining *selection) error {
 		for !remaining.isEmpty() {
 			if err := check.checkNextPage(ctx, remaining); err != nil {
 				return err
@@ -96,6 +100,37 @@ type erasureCheck struct {
 	*Service
 	ErasureRequest
 	others []block.MemberID
+	// searchDeadline is set by the first search with Abandons.
+	searchDeadline     time.Time
+	hasAwaitedVerdicts bool
+}
+
+// searchAnswers runs search, which reads other members' blocks. With Abandons, what it has found until a failure counts.
+func (c *erasureCheck) searchAnswers(ctx context.Context, search func(context.Context) error) error {
+	if !c.Abandons {
+		return search(ctx)
+	}
+	if c.searchDeadline.IsZero() {
+		c.searchDeadline = time.Now().Add(abandonSearchTimeout)
+	}
+	bounded, cancel := context.WithDeadline(ctx, c.searchDeadline)
+	defer cancel()
+	if bounded.Err() == nil {
+		_ = search(bounded)
+	}
+	return ctx.Err()
+}
+
+// awaitVerdictsOnce cannot fail with Abandons, since the answers that the node holds still count.
+func (c *erasureCheck) awaitVerdictsOnce(ctx context.Context) error {
+	if c.hasAwaitedVerdicts {
+		return nil
+	}
+	if err := c.AwaitVerdicts(ctx); err != nil && !c.Abandons {
+		return err
+	}
+	c.hasAwaitedVerdicts = true
+	return nil
 }
 
 // checkNextPage removes some first records, which may be erased, from remaining. It fails at any other.
@@ -105,7 +140,11 @@ func (c *erasureCheck) checkNextPage(ctx context.Context, remaining *selection) 
 		return err
 	}
 	for part := range slices.Chunk(records, max(maxSearchedAnswers/(len(c.others)+1), 1)) {
-		answered, err := c.findAnsweredUntagged(ctx, part)
+		var answered map[block.ID]*decision.Proposal
+		err := c.searchAnswers(ctx, func(ctx context.Context) (err error) {
+			answered, err = c.findAnsweredUntagged(ctx, part)
+			return err
+		})
 		for i := 0; i < len(part) && err == nil; i++ {
 			kept, proposal := part[i], answered[part[i].ID]
 			if remaining.removeBefore(kept.ID.Sequence); proposal == nil {
@@ -148,7 +187,7 @@ func (c *erasureCheck) findAnsweredUntagged(
 	if len(lookups) == 0 {
 		return answered, nil
 	}
-	if err := c.AwaitVerdicts(); err != nil {
+	if err := c.awaitVerdictsOnce(ctx); err != nil {
 		return nil, err
 	}
 	err := c.finder.runLookups(ctx, lookups)
@@ -173,26 +212,44 @@ func (c *erasureCheck) findOwnVerdict(ctx context.Context, proposal *decision.Pr
 // checkClosed refuses the erasure of an own proposal whose closing a party awaits.
 func (c *erasureCheck) checkClosed(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
 	// Most proposals that are erased are closed, which needs no search for every member's answer.
-	current, err := c.evaluateAt(ctx, proposal, &Position{standing: readStanding(c.replica)})
-	if err != nil || current.Closing != nil {
+	var current *Decision
+	evaluate := func(ctx context.Context) (err error) {
+		current, err = c.evaluateAt(ctx, proposal, &Position{standing: readStanding(c.replica)})
+		return err
+	}
+	if err := c.searchAnswers(ctx, evaluate); err != nil || current != nil && current.Closing != nil {
 		return err
 	}
 	if closing, err := c.findOwnVerdict(ctx, proposal); closing != nil || err != nil {
 		return err
 	}
 	if proposal.Rule == nil {
-		if current, err = c.Evaluate(ctx, proposal); err == nil && len(current.Answers) == 0 {
-			if err = c.AwaitVerdicts(); err == nil {
-				current, err = c.Evaluate(ctx, proposal)
-			}
+		err := c.searchAnswers(ctx, func(ctx context.Context) (err error) {
+			current, err = c.evaluateAllAnswers(ctx, proposal)
+			return err
+		})
+		if err != nil || current == nil || len(current.Answers) == 0 || current.Closing != nil {
+			return err
 		}
-		if err != nil || len(current.Answers) == 0 {
+	} else if current == nil { // The parties await the closing whatever they have answered, so Abandons ignores no failure.
+		if err := evaluate(ctx); err != nil || current.Closing != nil {
 			return err
 		}
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and would stay so at the other parties; commit or cancel it before erasing block %s",
 		proposal.ID, current.State, keptIn)
+}
+
+// evaluateAllAnswers evaluates proposal, and again after AwaitVerdicts if it has no answer.
+func (c *erasureCheck) evaluateAllAnswers(ctx context.Context, proposal *decision.Proposal) (*Decision, error) {
+	if current, err := c.Evaluate(ctx, proposal); err != nil || len(current.Answers) > 0 {
+		return current, err
+	}
+	if err := c.awaitVerdictsOnce(ctx); err != nil {
+		return nil, err
+	}
+	return c.Evaluate(ctx, proposal)
 }
 
 // checkOutcomeKnown refuses the erasure of the copy of another member's proposal while that can still be committed, if
@@ -218,7 +275,7 @@ func (c *erasureCheck) checkOutcomeKnown(ctx context.Context, proposal *decision
 	if verdict == block.VerdictReject || !isParty && verdict != block.VerdictApprove {
 		return nil
 	}
-	if err := c.AwaitVerdicts(); err != nil {
+	if err := c.awaitVerdictsOnce(ctx); err != nil {
 		return err
 	}
 	if current, isOpen, err = evaluate(); !isOpen {

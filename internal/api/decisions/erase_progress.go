@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strconv"
 	"sync"
 	"time"
 
@@ -36,33 +37,34 @@ type interruptedSearch struct {
 	advancedAt   time.Time
 }
 
-func hashRequest(ids []block.ID) block.Hash {
-	return sha256.Sum256(encodeIntegers(nil, listSequences(ids)...))
+// hash covers Abandons, which clears records that another request would not.
+func (r ErasureRequest) hash() block.Hash {
+	return sha256.Sum256(strconv.AppendBool(encodeIntegers(nil, listSequences(r.IDs)...), r.Abandons))
 }
 
-// EndCheck follows each end of CheckErasable for ids but ErrCheckTimeout. A later request starts again, since
+// EndCheck follows each end of CheckErasable for request but ErrCheckTimeout. A later request starts again, since
 // a record that it has cleared can be answered afterwards.
-func (s *Service) EndCheck(ids []block.ID) {
+func (s *Service) EndCheck(request ErasureRequest) {
 	s.searches.mutex.Lock()
 	defer s.searches.mutex.Unlock()
-	delete(s.searches.byRequest, hashRequest(ids))
+	delete(s.searches.byRequest, request.hash())
 }
 
-// resume passes those of sequences to search that no earlier attempt of the request for ids has cleared. search
+// resume passes those of sequences to search that no earlier attempt of request has cleared. search
 // removes the ones that it clears.
 func (s *interruptedSearches) resume(
 	ctx context.Context,
-	ids []block.ID,
+	request ErasureRequest,
 	sequences []uint64,
 	search func(*selection) error,
 ) error {
-	request, remaining := hashRequest(ids), selection{listed: sequences}
-	remaining.removeBefore(s.getNextSequence(request))
+	hash, remaining := request.hash(), selection{listed: sequences}
+	remaining.removeBefore(s.getNextSequence(hash))
 	initialCount := len(remaining.listed)
 	err := search(&remaining)
 	isInterrupted := err != nil && errors.Is(context.Cause(ctx), ErrCheckTimeout)
 	if isInterrupted && !remaining.isEmpty() && len(remaining.listed) < initialCount {
-		s.save(request, remaining.listed[0])
+		s.save(hash, remaining.listed[0])
 		return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)
 	}
 	return err

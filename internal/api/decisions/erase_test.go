@@ -15,7 +15,10 @@ import (
 )
 
 func (n *node) checkErasable(ctx context.Context, ids []block.ID, awaitVerdicts func() error) error {
-	return n.CheckErasable(ctx, ErasureRequest{IDs: ids, AwaitVerdicts: awaitVerdicts})
+	return n.CheckErasable(
+		ctx,
+		ErasureRequest{IDs: ids, AwaitVerdicts: func(context.Context) error { return awaitVerdicts() }},
+	)
 }
 
 // appendUntagged appends count records with terms, and returns their IDs and the disclosure of the last.
@@ -98,6 +101,23 @@ func TestAbandonKeepsAnOwnOpenProposal(t *testing.T) {
 	if err := n.CheckErasable(t.Context(), request); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Errorf("error is %v, expected failed_precondition", err)
 	}
+}
+
+func TestAbandonChecksOwnProposalsAfterAFailedSearch(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	ids, _ := n.appendUntagged(1)
+	proposal := n.propose(n.newRule(1, 1))
+	request := ErasureRequest{IDs: append(ids, proposal.Block), Abandons: true}
+	request.AwaitVerdicts = func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	if err := n.CheckErasable(t.Context(), request); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("error is %v, expected failed_precondition", err)
+	}
+	n.stopTracker()
+	testnetwork.Must(n.decideOn(proposal, block.VerdictCancel))
+	must(t, n.CheckErasable(t.Context(), request))
 }
 
 func TestWorkOfAnErasureIsIndependentOfOtherMembers(t *testing.T) {
@@ -197,7 +217,7 @@ func TestProgressOfACheckServesOnlyItsOwnRequest(t *testing.T) {
 	answer(n.chains[1], first, block.VerdictApprove)
 	n.receive(n.chains...)
 	otherErr := n.checkErasable(t.Context(), append(untagged, ids...), awaitAnswers)
-	n.EndCheck(ids)
+	n.EndCheck(ErasureRequest{IDs: ids})
 	for _, err := range []error{otherErr, n.checkErasable(t.Context(), ids, awaitAnswers)} {
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("a later request returns %v, expected failed_precondition", err)
