@@ -106,6 +106,23 @@ func (i *instance) takeLogSnapshot(ctx context.Context) (_ logbackup.Snapshot, i
 	}, taken.LeaderTerm != 0, nil
 }
 
+// readBackupIndex returns 0 if the store does not answer, which must not prevent a recovery. That leaves the backup as it is.
+func (i *instance) readBackupIndex(ctx context.Context) uint64 {
+	const timeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	location, err := i.node.setup.Load().LocateBackup(ctx)
+	if location == nil || err != nil {
+		return 0
+	}
+	latest, err := logbackup.Open(ctx, *location)
+	if err != nil {
+		i.node.logger.Warn("the log is not compared with the continuous backup", "error", err)
+		return 0
+	}
+	return latest.GetLastIndex(i.Sequencer.Status().ClusterID)
+}
+
 func (i *instance) readMembership() ([]byte, error) {
 	path := filepath.Join(i.node.directory.Path, datadir.Membership, membership.FileName)
 	data, err := durable.ReadFile(i.node.options.FS, path)

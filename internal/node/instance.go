@@ -123,6 +123,7 @@ func (i *instance) startAPI() (err error) {
 		GetHostStatus: i.getHostStatus,
 		Finalized:     i.Finalized,
 
+		ReadBackupIndex:      i.readBackupIndex,
 		CheckMeshCertificate: i.checkMeshCertificate,
 		MaxConnections:       n.portLimits.CountConnections(),
 		IsReady:              func() bool { return !hasFailure(n.checkReadiness()) },

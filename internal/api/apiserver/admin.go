@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -181,10 +182,8 @@ func (s *adminService) OverrideRecovery(
 	response := &lacev1.OverrideRecoveryResponse{NodeIndex: uint32(s.Self.NodeIndex)}
 	switch {
 	case scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SURVIVOR:
-		survivor, err := await(ctx, s.Sequencer.RecoverFromSurvivor)
-		if errors.Is(err, cluster.ErrNoSoleSurvivor) {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
-		} else if err != nil {
+		survivor, err := s.recoverFromSurvivor(ctx)
+		if err != nil {
 			return nil, err
 		}
 		response.KeptSequence, response.Complete = survivor.Sequence, survivor.IsComplete
@@ -197,6 +196,20 @@ func (s *adminService) OverrideRecovery(
 		s.Sequencer.OverridePeers()
 	}
 	return response, nil
+}
+
+func (s *adminService) recoverFromSurvivor(ctx context.Context) (sequencer.Survivor, error) {
+	var backupIndex uint64
+	if s.ReadBackupIndex != nil {
+		backupIndex = s.ReadBackupIndex(ctx)
+	}
+	survivor, err := await(ctx, func(done func(sequencer.Survivor, error)) {
+		s.Sequencer.RecoverFromSurvivor(backupIndex, done)
+	})
+	if errors.Is(err, cluster.ErrNoSoleSurvivor) || errors.Is(err, sequencer.ErrBackupIsLater) {
+		err = connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	return survivor, err
 }
 
 func (s *adminService) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.ReloadResponse, error) {

@@ -69,7 +69,7 @@ type Sequencer interface {
 	GetAdoptedSequence(done func(sequence uint64, err error))
 	RotateKey(credential block.Credential, done func(error))
 	FinalizeUpgrade(done func(error))
-	RecoverFromSurvivor(done func(sequencer.Survivor, error))
+	RecoverFromSurvivor(backupIndex uint64, done func(sequencer.Survivor, error))
 	OverrideSiblings()
 	OverridePeers()
 	ExcludePeers(members []block.MemberID)
@@ -106,6 +106,8 @@ type Options struct {
 	Finalized *protocol.Finalized
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
+	// ReadBackupIndex returns the argument of Sequencer.RecoverFromSurvivor. It may be nil.
+	ReadBackupIndex func(context.Context) uint64
 	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.
 	WriteBackup func(ctx context.Context, w io.Writer, includesGraph bool) error
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/clusterid"
@@ -30,6 +31,18 @@ func Open(ctx context.Context, location Location) (*Reader, error) {
 // GetCompleteTime returns a time before which the backup has every acknowledged append and erasure. It is zero if the
 // first upload has not finished, so that the backup has only the start of the log.
 func (r *Reader) GetCompleteTime() time.Time { return r.head.getCompleteTime() }
+
+// GetLastIndex returns the index that a log of clusterID needs in order to be no older than the backup.
+func (r *Reader) GetLastIndex(clusterID clusterid.ID) uint64 {
+	switch order := r.head.clusterID.Compare(clusterID); {
+	case order < 0:
+		return 0
+	case order > 0:
+		return math.MaxUint64
+	default:
+		return r.head.end.Index
+	}
+}
 
 // ReadMembership returns the last result of Options.ReadMembership.
 func (r *Reader) ReadMembership(ctx context.Context) ([]byte, error) {

@@ -14,6 +14,10 @@ import (
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
+func (n *node) recoverFromSurvivor() (sequencer.Survivor, error) {
+	return waitForValue(n.cluster, func(done func(sequencer.Survivor, error)) { n.RecoverFromSurvivor(0, done) })
+}
+
 func (c *cluster) checkNewCluster(previous clusterid.ID) {
 	c.Helper()
 	for _, member := range c.nodes {
@@ -30,12 +34,12 @@ func (c *cluster) recoverFrom(survivor *node) sequencer.Survivor {
 	for _, member := range c.nodes {
 		member.checkWaiting(fmt.Sprintf("node %d may lack acknowledged records", survivor.peer.NodeIndex))
 		if member != survivor {
-			_, err := waitForValue(c, member.RecoverFromSurvivor)
+			_, err := member.recoverFromSurvivor()
 			c.checkError(err, owncluster.ErrNoSoleSurvivor)
 		}
 	}
 	previous := survivor.Status().ClusterID
-	report, err := waitForValue(c, survivor.RecoverFromSurvivor)
+	report, err := survivor.recoverFromSurvivor()
 	c.checkError(err, nil)
 	c.waitUntilReady()
 	c.checkNewCluster(previous)
@@ -141,7 +145,7 @@ func TestRecoveryIsRefusedWhileASiblingMayHaveItsData(t *testing.T) {
 	} {
 		prepare()
 		c.clock.RunFor(5 * time.Second)
-		_, err := waitForValue(c, c.nodes[0].RecoverFromSurvivor)
+		_, err := c.nodes[0].recoverFromSurvivor()
 		c.checkError(err, owncluster.ErrNoSoleSurvivor)
 	}
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -56,6 +57,10 @@ func (o *Options) getUnverifiedHead() block.ID {
 	return o.Store.Committed().Head(o.Self.Member)
 }
 
+// ErrBackupIsLater reports a survivor from which the organization would lose more than from the continuous backup.
+var ErrBackupIsLater = errors.New("the continuous backup has entries that this node lacks; " +
+	"stop all three nodes, empty their data directories, and run lace restore --from-archive on each")
+
 // Survivor describes the node from which an organization continues after the loss of the other two.
 type Survivor struct {
 	// Sequence is an own block up to which the node has every record. Its log can hold later ones.
@@ -67,7 +72,8 @@ type Survivor struct {
 // RecoverFromSurvivor continues the organization from this node's disk, in a new cluster and as after a restore. It
 // fails with cluster.ErrNoSoleSurvivor unless both siblings are linked and have lost their data. If a restored log
 // contradicts the published chain, it drops that part instead, and the Sequencer stops with cluster.ErrTruncating.
-func (s *Sequencer) RecoverFromSurvivor(done func(Survivor, error)) {
+// backupIndex is that of the last entry in the continuous backup, or 0. A shorter log gives ErrBackupIsLater.
+func (s *Sequencer) RecoverFromSurvivor(backupIndex uint64, done func(Survivor, error)) {
 	request := s.operations.admit(0, func(err error) { done(Survivor{}, err) })
 	if request == nil {
 		return
@@ -80,6 +86,9 @@ func (s *Sequencer) RecoverFromSurvivor(done func(Survivor, error)) {
 			return s.dropEntriesFrom(sequence, request, done)
 		}
 		isComplete, err := s.node.CheckSoleSurvivor()
+		if err == nil && s.chain.Log().Last().Index < backupIndex {
+			err = ErrBackupIsLater
+		}
 		if err != nil {
 			request.fail(err)
 			return nil

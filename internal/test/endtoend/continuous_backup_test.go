@@ -97,6 +97,34 @@ func TestContinuousBackupOutlastsTheLossOfAllDisks(t *testing.T) {
 	requireLaceFails(t, "another archive.key_file", "config", "check", "--config", o.Nodes[0].Config)
 }
 
+func TestRecoverRefusesASurvivorThatIsOlderThanTheContinuousBackup(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o := organizations[0]
+	o.setArchive(config.Archive{Directory: t.TempDir(), KeyFile: generateArchiveKey(t)})
+	startAll(organizations...)
+	loseFirstNodes := func() {
+		o.killNodes(0, 1)
+		for _, node := range o.Nodes[:2] {
+			requireNoError(t, os.RemoveAll(node.DataDirectory))
+		}
+	}
+	o.appendRecord()
+	o.waitForBackup()
+	loseFirstNodes()
+	o.recoverFromSecondSite()
+
+	o.killNodes(2)
+	payloadByID := map[string]string{o.appendRecord().String(): "record"}
+	o.waitForBackup()
+	loseFirstNodes()
+	o.startNodes(0, 1, 2)
+	o.waitForMonitoring(2, "/readyz", http.StatusServiceUnavailable, "node 2 may lack acknowledged records")
+	requireLaceFails(t, "lace restore --from-archive", "--profile", o.Profile, "recover", "--accept-risk")
+	o.restoreFromArchive()
+	o.checkContent(payloadByID)
+}
+
 func TestContinuousBackupRefusesABucketWithVersions(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 2)

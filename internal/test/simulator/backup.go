@@ -266,7 +266,7 @@ func (o *Organization) handleDivergence() {
 	isAdvised := func(node *Node) bool { return strings.Contains(node.Core().Sequencer.Status().Alarm, "lace recover") }
 	if slices.ContainsFunc(running, isAdvised) {
 		for _, node := range running {
-			node.Core().Sequencer.RecoverFromSurvivor(func(sequencer.Survivor, error) {})
+			node.Core().Sequencer.RecoverFromSurvivor(0, func(sequencer.Survivor, error) {})
 		}
 		return
 	}
@@ -304,7 +304,7 @@ func (o *Organization) recoverFromSurvivor() {
 	for _, node := range o.listRunning() {
 		if (o.hasLostTwoDisks || isFirstStart) &&
 			strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {
-			node.Core().Sequencer.RecoverFromSurvivor(func(sequencer.Survivor, error) {})
+			node.Core().Sequencer.RecoverFromSurvivor(0, func(sequencer.Survivor, error) {})
 		}
 	}
 }
