@@ -123,20 +123,25 @@ func (r *Replica) publishStatus(now time.Time) {
 	}
 	previous := r.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.
-	if r.ticker.isContinuous && now.Sub(previous.detailsTakenAt).Abs() < heartbeatInterval {
+	const intervalPerCreator = 250 * time.Microsecond
+	interval := min(time.Duration(r.table.CreatorCount())*intervalPerCreator, heartbeatInterval)
+	if r.ticker.isContinuous {
+		interval = heartbeatInterval
+	}
+	if previous != nil && now.Sub(previous.detailsTakenAt).Abs() < interval {
 		status.Links, status.Creators, status.detailsTakenAt = previous.Links, previous.Creators, previous.detailsTakenAt
-		status.Quotas = previous.Quotas
+		status.Quotas, status.ReceivedBlocksByCreator = previous.Quotas, previous.ReceivedBlocksByCreator
 	} else {
 		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(now), now
 		status.Quotas = r.quotas.ListUsage()
+		for _, creator := range status.Creators {
+			status.ReceivedBlocksByCreator = append(
+				status.ReceivedBlocksByCreator,
+				CreatorCount{creator.ID, creator.ReceivedBlocks},
+			)
+		}
 	}
 	status.CatchUp = r.describeCatchUp(status, previous)
-	for _, creator := range status.Creators {
-		status.ReceivedBlocksByCreator = append(
-			status.ReceivedBlocksByCreator,
-			CreatorCount{creator.ID, creator.ReceivedBlocks},
-		)
-	}
 	r.status.Store(status)
 }
 

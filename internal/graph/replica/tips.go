@@ -31,15 +31,21 @@ type tipCreator struct {
 	witnessed uint64
 	// lastRecord is at least the last block that has a record, or has a barred member's new block in its past.
 	lastRecord uint64
+	// head is the durable one, as of the selector's version.
+	head        uint64
+	isAdvancing bool
 }
 
 // tipSelector picks tips in a round-robin order that each node shuffles for
 // itself: members that all pick alike spread a block into every ancestry ten
 // times more slowly. It is safe for concurrent use.
 type tipSelector struct {
-	mutex      sync.Mutex
-	random     *rand.Rand
-	order      []*tipCreator
+	mutex  sync.Mutex
+	random *rand.Rand
+	order  []*tipCreator
+	// advancing has the creators whose head is beyond their eligible.
+	advancing  []*tipCreator
+	version    blockstore.Version
 	creators   map[block.MemberID]*tipCreator
 	barred     barredHeads
 	position   int
@@ -55,12 +61,16 @@ func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.creators
+	s.advancing = nil
 	s.order, s.creators = nil, map[block.MemberID]*tipCreator{}
 	for _, id := range ids {
 		creator := previous[id]
 		if creator == nil {
 			head := durable.Head(id).Sequence
 			creator = &tipCreator{id: id, eligible: head, lastRecord: head}
+		}
+		if creator.isAdvancing {
+			s.advancing = append(s.advancing, creator)
 		}
 		s.order, s.creators[id] = append(s.order, creator), creator
 	}
@@ -124,13 +134,23 @@ func (s *tipSelector) advance(
 			creator.lastRecord = max(creator.lastRecord, head.Sequence)
 		}
 	}
+	var changedHeads block.Frontier
+	changedHeads, s.version = durable.AppendChangedMainHeads(nil, s.version)
+	for _, head := range changedHeads {
+		if creator := s.creators[head.Creator]; creator != nil {
+			if !creator.isAdvancing {
+				s.advancing = append(s.advancing, creator)
+			}
+			creator.head, creator.isAdvancing = head.Sequence, true
+		}
+	}
 	type lag struct {
 		creator    *tipCreator
 		blockCount uint64
 	}
 	var lags []lag
-	for _, creator := range s.order {
-		if head := min(durable.Head(creator.id).Sequence, getLimit(creator.id)); head > creator.eligible {
+	for _, creator := range s.advancing {
+		if head := min(creator.head, getLimit(creator.id)); head > creator.eligible {
 			lags = append(lags, lag{creator, head - creator.eligible})
 		}
 	}
@@ -140,6 +160,10 @@ func (s *tipSelector) advance(
 		next.creator.eligible += share
 		budget -= share
 	}
+	s.advancing = slices.DeleteFunc(s.advancing, func(creator *tipCreator) bool {
+		creator.isAdvancing = creator.head > creator.eligible
+		return !creator.isAdvancing
+	})
 }
 
 // SelectTips returns up to limit blocks of other members that have a second holder,

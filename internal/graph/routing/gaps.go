@@ -41,7 +41,7 @@ func (n *Neighbor) openGap(index int, now time.Time) {
 // RecordOwnRange reports a range of the neighbor's own chain, which counts as an advertisement. Any other range may
 // have been forwarded before it closed, and may never close.
 func (n *Neighbor) RecordOwnRange(index int, last uint64, now time.Time) {
-	n.routes[index].held = max(n.routes[index].held, last)
+	n.raiseHeld(&n.routes[index], last)
 	n.openGap(index, now)
 }
 

@@ -64,13 +64,19 @@ type Neighbor struct {
 	// totalLead is how many blocks it holds beyond the received ones, and liveLead
 	// the part of that which belongs to creators within MaxLiveGapPerCreator.
 	totalLead, liveLead uint64
-	isFarAhead          bool // liveLead exceeds the live gap
-	isLagging           bool // some subscription's cursor may be behind the committed head
-	subscriptionCount   int  // of the creators that it takes from this node
-	replayPosition      int
-	advertisedTotal     uint64 // the sum of advertised at the last measurement of the load
-	headPosition        int
-	stalledAt           time.Time // when one of its gaps was last found stalled
+	// leadIncrease bounds what the lead has grown by since it was measured.
+	leadIncrease      uint64
+	isFarAhead        bool // liveLead exceeds the live gap
+	isLagging         bool // some subscription's cursor may be behind the committed head
+	subscriptionCount int  // of the creators that it takes from this node
+	replayPosition    int
+	advertisedTotal   uint64 // the sum of advertised at the last measurement of the load
+	// unadvertised has the creators that may have changed since the last advertisement.
+	unadvertised       creatorSet
+	progressEntryCount int // of the last advertisement
+	unsentHeadCount    int // of the routes whose sentHeadSequence is behind their sentSequence
+	headPosition       int
+	stalledAt          time.Time // when one of its gaps was last found stalled
 
 	// The Tick of tickedAt announced a frame for frameDueAt, unless frameDeadline is zero.
 	tickedAt, frameDueAt, frameDeadline time.Time
@@ -186,7 +192,25 @@ func (n *Neighbor) sumGaps(compare func(*route, *creatorState) (ahead, behind ui
 	return total, live
 }
 
+// negligibleLead is far below every lead that has an effect. A measurement costs a pass over all creators.
+const negligibleLead = MaxLiveGapPerCreator / 4
+
+func (n *Neighbor) raiseHeld(route *route, sequence uint64) {
+	if sequence > route.held {
+		n.leadIncrease = min(n.leadIncrease+min(sequence-route.held, maxGap), maxGap)
+		route.held = sequence
+	}
+}
+
+// invalidateLeads makes each neighbor's next Progress measure its lead.
+func (t *Table) invalidateLeads() {
+	for _, neighbor := range t.neighbors {
+		neighbor.leadIncrease = maxGap
+	}
+}
+
 func (n *Neighbor) updateLead() {
+	n.leadIncrease = 0
 	n.totalLead, n.liveLead = n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(route.held, creator.limit), creator.received
 	})
@@ -244,10 +268,12 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 			}
 			route := &n.routes[entry.Creator]
 			route.advertised += min(entry.Increase, math.MaxInt64-route.advertised)
-			route.held = max(route.held, route.advertised)
+			n.raiseHeld(route, route.advertised)
 			n.openGap(entry.Creator, now)
 		}
-		n.updateLead()
+		if n.totalLead > negligibleLead || n.totalLead+n.leadIncrease > negligibleLead {
+			n.updateLead()
+		}
 	case *wire.Routes:
 		for _, entry := range message.Entries {
 			if err := n.checkCreator(entry.Creator); err != nil {

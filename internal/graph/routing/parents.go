@@ -48,8 +48,13 @@ func (t *Table) SelectParents(now time.Time) {
 		if t.areAllRoutesOutdated || creator.isRouteOutdated {
 			t.selectParent(index, now)
 			creator.distance, creator.isRouteOutdated = t.computeDistance(index), false
+			t.changedCreators.add(index)
 		}
+		wasWithdrawn := creator.reachability.isWithdrawn()
 		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.getPenalty(), now)
+		if creator.reachability.isWithdrawn() != wasWithdrawn {
+			t.changedCreators.add(index)
+		}
 	}
 	t.areAllRoutesOutdated = false
 }

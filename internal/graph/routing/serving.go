@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"slices"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
@@ -21,6 +19,7 @@ func (t *Table) RecordCommit(index int, last uint64) {
 		t.load.recentCreatorCount++
 	}
 	creator.committed = last
+	t.changedCreators.add(index)
 }
 
 // Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
@@ -104,18 +103,25 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) (sentCount int) {
 // Advertise sends the neighbor the sequences and distances that have changed,
 // and the next few changed head hashes. It reports whether anything had changed.
 func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
-	var progress wire.Progress
+	progress := wire.Progress{Entries: make([]wire.ProgressEntry, 0, n.progressEntryCount)}
 	var routes wire.Routes
-	for index := range n.routes {
+	for _, neighbor := range n.table.neighbors {
+		neighbor.unadvertised.addAll(n.table.changedCreators)
+	}
+	clear(n.table.changedCreators)
+	for index := range n.unadvertised.drain() {
 		route, creator := &n.routes[index], &n.table.creators[index]
 		if route.remoteIndex < 0 {
 			continue
 		}
 		if creator.committed > route.sentSequence {
 			progress.Entries = append(
-				slices.Grow(progress.Entries, len(n.routes)-index),
+				progress.Entries,
 				wire.ProgressEntry{Creator: int(route.remoteIndex), Increase: creator.committed - route.sentSequence},
 			)
+			if route.sentHeadSequence >= route.sentSequence {
+				n.unsentHeadCount++
+			}
 			route.sentSequence = creator.committed
 		}
 		if distance := creator.getAdvertisedDistance(n); distance != route.sentDistance {
@@ -123,6 +129,7 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 			route.sentDistance = distance
 		}
 	}
+	n.progressEntryCount = len(progress.Entries)
 	heads := n.selectHeads(store)
 	if len(progress.Entries) > 0 {
 		n.outbox.Send(&progress)
@@ -142,15 +149,13 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 const headsPerAdvertisement = 4
 
 func (n *Neighbor) selectHeads(store Store) (heads []block.ID) {
-	for range n.routes {
+	for n.unsentHeadCount > 0 && len(heads) < headsPerAdvertisement {
 		n.headPosition = (n.headPosition + 1) % len(n.routes)
 		route, creator := &n.routes[n.headPosition], &n.table.creators[n.headPosition]
-		if route.remoteIndex >= 0 && creator.committed > route.sentHeadSequence {
-			route.sentHeadSequence = creator.committed
+		if route.sentSequence > route.sentHeadSequence {
+			route.sentHeadSequence = route.sentSequence
 			heads = append(heads, store.Head(creator.id))
-			if len(heads) == headsPerAdvertisement {
-				break
-			}
+			n.unsentHeadCount--
 		}
 	}
 	return heads

@@ -67,8 +67,10 @@ type Table struct {
 	gaps                 []advertisedGap // in order of checkAt
 	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
 	areAllRoutesOutdated bool
-	blockedCreators      []int
-	load                 load
+	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
+	changedCreators creatorSet
+	blockedCreators []int
+	load            load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 	// FailoverCount counts the times that a neighbor's announced frame was overdue.
@@ -123,13 +125,19 @@ func (t *Table) AddCreators(ids []block.MemberID) {
 // SetProgress records a creator's committed sequence and its last sequence
 // including pending ranges.
 func (t *Table) SetProgress(creator int, committed, received uint64) {
-	t.creators[creator].committed, t.creators[creator].received = committed, received
+	state := &t.creators[creator]
+	if received < state.received {
+		t.invalidateLeads()
+	}
+	state.committed, state.received = committed, received
+	t.changedCreators.add(creator)
 }
 
 // SetLimit stops live traffic of a barred or exhausted creator after a sequence.
 func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 	isRaised := limit > t.creators[creator].limit
 	t.creators[creator].limit, t.creators[creator].isRouteOutdated = limit, true
+	t.changedCreators.add(creator)
 	if t.creators[creator].committed >= limit {
 		t.endTentative(creator)
 		t.setSecondParent(creator, nil)
@@ -137,6 +145,7 @@ func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 	}
 	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the neighbor's last.
 	if isRaised {
+		t.invalidateLeads()
 		for _, neighbor := range t.neighbors {
 			neighbor.openGap(creator, now)
 		}
@@ -191,6 +200,7 @@ func (t *Table) resolveMembers(neighbor *Neighbor) {
 	for remoteIndex, id := range neighbor.members {
 		if index, isKnown := t.indexes[id]; isKnown {
 			neighbor.routes[index].remoteIndex = int16(remoteIndex)
+			neighbor.unadvertised.add(index)
 		} else {
 			neighbor.hasUnknownMembers = true
 		}
