@@ -75,7 +75,11 @@ func (p *pacing) update(links []*connection, table *routing.Table, now time.Time
 
 func (p *pacing) setActiveCreators(count int) {
 	affordable := time.Duration(count) * time.Second / time.Duration(p.meshPace.RangeRate)
-	tickCount := max(int64((affordable+p.tickInterval-1)/p.tickInterval), minTicksPerPublication)
+	minTickCount := int64(minTicksPerPublication)
+	if 2*p.tickInterval <= p.baseInterval {
+		minTickCount-- // Such an organization has the CPU time.
+	}
+	tickCount := max(int64((affordable+p.tickInterval-1)/p.tickInterval), minTickCount)
 	p.publishInterval.Store(tickCount * int64(p.tickInterval))
 }
 

@@ -28,7 +28,7 @@ type syncer struct {
 
 // getInterval returns the time between fsyncs that leaves the disk mostly to the own log, whose fsyncs delay appends.
 func (s *syncer) getInterval() time.Duration {
-	const intervalPerDuration = 8
+	const intervalPerDuration = 4
 	return intervalPerDuration * s.duration
 }
 
