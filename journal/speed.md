@@ -34,3 +34,33 @@ publish interval alone was 280 ms. A setting does not solve that, since a member
   proportionally less idle time for the same wait, so the reserve now grows with the square root of the cores.
 - `now.Sub(zero) + interval` overflowed, and a link that opened under load never got a frame. An unrelated test of a dishonest peer
   found it.
+
+## Figures
+
+An idle 32-core VM, three alternating runs each. `members-1000.json` and `steady-165.json` run two real organizations; their simulated members follow the
+real nodes' intervals, and a simulated hop takes half a tick and 5 ms, which is the earlier 15 ms at speed 1 and about 2 ms more than the real hops of
+`latency-20.json`. The new code also has pushed heads, one-packet rounds and one thread; 60 nodes on 32 cores now get one P each.
+
+| Visibility p99 at the last node; acknowledgement p99, in ms | `latency-20` | `members-1000` | Its busiest node, cores |
+|---|---|---|---|
+| `e5fe6420` | 200, 205, 245; 9, 17, 42 | 412 to 415; 20 to 22 | 0.49 to 0.52 |
+| Speed, with an fsync at most every 8 durations and a publication every 3 ticks | 133 to 137; 13 to 14 | 189 to 192; 22 | 0.80 to 0.83 |
+
+Then at 0.6 of the duration, which leaves the speed's rise inside the measured window:
+
+| Variant | `latency-20` | `members-1000` | Its busiest node | `steady-165`, two organizations on dedicated cores |
+|---|---|---|---|---|
+| 8 durations, 3 ticks, loop share 0.45 | 132, 135, 138; 10 to 13 | 194, 205, 210; 20 to 23 | 0.69 to 0.82 | 114, 119, 121; 10 |
+| 4 durations, 2 ticks, loop share 0.42 | 128, 129, 132; 10 to 13 | 194, 201, 230; 20 to 22 | 0.73 to 0.77 | 114, 125, 127; 9 to 10 |
+
+The wait for the fsync fell from 8 to 4 ms on the path to the last node, with no effect on acknowledgements, so the product has 4 durations and 2 ticks.
+The lower loop share only lowered the rate of ranges, so it stays 0.45. The busiest creator of `latency-20.json` is four hops from one organization, so
+that workload's limit is 82 ms, not 62.
+
+At 45,000 blocks/s, a node on a dedicated core spends 0.40 core instead of 0.23 for that: 7,000 to 8,000 ranges and 110 to 130 ticks per second.
+
+## Passes over all members
+
+With 4,096 members and 785 blocks/s, tips took 11% of a node's CPU time, the status 9%, advertisements 5% and leads 2%. Each now visits only the creators
+that have changed, or runs less often in proportion. At 1,000 busy members all of that was 4%, beside 39% for signatures. One cheap pass per 100 ms remains,
+for the hold-down of routes, and one over all routes per second.
