@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -36,6 +37,13 @@ func (m *membership) findSurvivor(all claims) int {
 	}
 	for index := range len(nodes) {
 		survivor, first, second := nodes[index], nodes[(index+1)%len(nodes)], nodes[(index+2)%len(nodes)]
+		// A listed node is about to join, whatever its hello says.
+		isListed := func(other *clusterwire.Membership) bool {
+			return other.Nonce != 0 && slices.Contains(survivor.Founders[:], other.Nonce)
+		}
+		if isListed(first) || isListed(second) {
+			continue
+		}
 		if hasCluster(survivor) && isBehind(first, survivor) && isBehind(second, survivor) &&
 			(!hasCluster(first) || !hasCluster(second)) {
 			return index

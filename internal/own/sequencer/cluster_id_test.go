@@ -46,6 +46,28 @@ func (c *cluster) recoverFrom(survivor *node) sequencer.Survivor {
 	return report
 }
 
+func TestRepeatedRecoverFoundsOneCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	survivor := c.nodes[0]
+	survivor.appendRecords(1)
+	for _, member := range c.nodes[1:] {
+		member.kill()
+	}
+	for _, member := range c.nodes[1:] {
+		member.disk.Wipe()
+		member.start()
+	}
+	c.clock.RunFor(5 * time.Second)
+	previous := survivor.Status().ClusterID
+	for range 1000 {
+		survivor.RecoverFromSurvivor(0, func(sequencer.Survivor, error) {})
+		c.clock.RunFor(100 * time.Microsecond)
+	}
+	c.waitUntilReady()
+	c.checkNewCluster(previous)
+}
+
 // The cluster fails the test if a sequence is signed twice.
 func TestTwoEmptyNodesWaitForTheOperator(t *testing.T) {
 	t.Parallel()
