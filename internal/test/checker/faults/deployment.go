@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,9 +16,12 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
+// continuousSource takes the place of the file in "lace restore".
+const continuousSource = "--from-archive"
+
 // Deployment selects the optional settings of all nodes.
 type Deployment struct {
-	// HasArchive gives each organization an archive, and its nodes the smallest local window.
+	// HasArchive gives each organization an archive with a continuous backup, and its nodes the smallest local window.
 	HasArchive bool
 	// HasOneCore selects the threading of a node on one core.
 	HasOneCore bool
@@ -35,15 +40,41 @@ func (d *Devnet) getArchiveDirectory(organization int) string {
 }
 
 // configureArchive takes effect at the next start of the organization's nodes.
-func (d *Devnet) configureArchive(organization int) error {
+func (d *Devnet) configureArchive(ctx context.Context, organization int) error {
 	directory, err := filepath.Abs(d.getArchiveDirectory(organization))
 	if err == nil {
-		err = os.Mkdir(directory, 0o700)
+		err = errors.Join(os.Mkdir(directory, 0o700), d.runCommand(ctx, "key", "generate", directory+".key"))
 	}
 	for _, p := range d.Organizations[organization].Nodes {
 		err = errors.Join(err, p.editConfig(func(getTable func(string) map[string]any) {
 			getTable("archive")["directory"], getTable("archive")["local_mib"] = directory, 1
+			getTable("archive")["key_file"] = directory + ".key"
 		}))
+	}
+	return err
+}
+
+// awaitContinuousBackup returns once the leader reports that the backup has everything from before the call.
+func (s *scenario) awaitContinuousBackup() error {
+	event := trace.Event{Method: trace.MethodContinuousBackup, Node: s.nodes[0], Start: s.devnet.trace.Now()}
+	s.retryCommand("continuous backup", func() error {
+		s.moveLeaderToFront()
+		elapsed := s.devnet.trace.Now() - event.Start
+		status, _ := s.workload.Client.GetStatus(s.ctx, s.nodes[0])
+		if age, err := time.ParseDuration(status.BackupAge); err != nil || age > elapsed || status.Cluster.Role != "leader" {
+			return fmt.Errorf("the %s reports a backup_age of %q", status.Cluster.Role, status.BackupAge)
+		}
+		return nil
+	})
+	s.devnet.trace.Add(event)
+	return nil
+}
+
+// deleteBackupHeads lets the continuous backup begin anew, as the manual prescribes after the restore of a file.
+func (s *scenario) deleteBackupHeads() error {
+	paths, err := filepath.Glob(filepath.Join(s.devnet.getArchiveDirectory(s.nodes[0].Organization), "*", "heads"))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
 }

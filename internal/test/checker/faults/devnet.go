@@ -81,7 +81,7 @@ func StartDevnet(
 		}
 	}
 	for organization := 0; deployment.HasArchive && organization < organizationCount; organization++ {
-		if err := devnet.configureArchive(organization); err != nil {
+		if err := devnet.configureArchive(ctx, organization); err != nil {
 			return nil, err
 		}
 	}

@@ -15,11 +15,13 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-// restoreBackup takes a backup under load, and later restores all three nodes from it.
+func (s *scenario) restoreFile() { s.restoreBackup(s.takeBackup, s.getBackupPath()) }
+
+// restoreBackup takes a backup under load, and later restores all three nodes with the argument source.
 // Only one peer has the organization's last blocks, and that peer stays cut off for a while after the restore.
-func (s *scenario) restoreBackup() {
+func (s *scenario) restoreBackup(takeBackup func() error, source string) {
 	organization := s.nodes[0].Organization
-	s.runStep(s.takeBackup)
+	s.runStep(takeBackup)
 	if s.random.IntN(2) == 0 {
 		s.rotateKey(nil)
 	}
@@ -53,7 +55,10 @@ func (s *scenario) restoreBackup() {
 	for _, node := range s.nodes {
 		p := s.devnet.getProcess(node)
 		s.runStep(func() error { return os.RemoveAll(p.DataDirectory) })
-		s.runStep(func() error { return s.devnet.runOffline(s.ctx, p, "restore", s.getBackupPath()) })
+		s.runStep(func() error { return s.devnet.runOffline(s.ctx, p, "restore", source) })
+	}
+	if source != continuousSource {
+		s.runStep(s.deleteBackupHeads)
 	}
 	restore := trace.Restore{Holder: holder.Organization}
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodRestore, Node: s.nodes[0], Request: trace.Encode(restore)})

@@ -40,7 +40,7 @@ const faultKillNetwork = "kill-network"
 
 // exclusiveFaults involve other organizations, so each gets a round of its own.
 var exclusiveFaults = []string{
-	"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "lose-site", "corrupt-sealed",
+	"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "lose-site", "archive-restore", "corrupt-sealed",
 }
 
 // scenarios holds the faults. Most damage at most one disk, that of nodes[0], as docs/fault-model.md requires.
@@ -140,7 +140,8 @@ var scenarios = map[string]func(s *scenario){
 	"kill-all-beside-dead-peer": (*scenario).killAllBesideDeadPeer,
 	"replace-and-return":        (*scenario).replaceAndReturn,
 	"clone":                     (*scenario).runClone,
-	"restore":                   (*scenario).restoreBackup,
+	"restore":                   (*scenario).restoreFile,
+	"archive-restore":           func(s *scenario) { s.restoreBackup(s.awaitContinuousBackup, continuousSource) },
 	"lose-two":                  (*scenario).loseTwoDisks,
 	"lose-site":                 (*scenario).loseSite,
 	"large-records":             (*scenario).disturbLargeRecords,

@@ -304,6 +304,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		c.addSecondProcess(event)
 	case trace.MethodBackup:
 		return dispatch(event, c.addBackup)
+	case trace.MethodContinuousBackup:
+		c.backupStarts[event.Node.Organization] = event.Start
 	case trace.MethodRestore:
 		return dispatch(event, c.addRestore)
 	case trace.MethodRotate:

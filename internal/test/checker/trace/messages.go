@@ -177,6 +177,7 @@ type Status struct {
 	Member     spec.Member `json:"member"`
 	Ready      bool        `json:"ready"`
 	WaitingFor []string    `json:"waiting_for"`
+	BackupAge  string      `json:"backup_age,omitempty"`
 	Cluster    struct {
 		Role              string `json:"role"`
 		Alarm             string `json:"alarm"`

@@ -75,6 +75,9 @@ const (
 	MethodAuditDone = "audit_done" // The last event.
 )
 
+// MethodContinuousBackup reports that the organization of Node has said that its continuous backup reaches Start.
+const MethodContinuousBackup = "continuous_backup"
+
 // MessageSlow marks a MethodCut or MethodHeal of links that are only slowed down.
 const MessageSlow = "slow"
 
