@@ -26,17 +26,19 @@ type rangeSet struct {
 	// ends has the last block of each range, and latest the highest of those for each creator.
 	ends   []block.ID
 	latest map[block.MemberID]block.ID
-	isEnd  map[block.ID]bool
+	// firstSequences has the first added block of each range, by its end.
+	firstSequences map[block.ID]uint64
 }
 
 func newRangeSet(view blockstore.View) *rangeSet {
-	return &rangeSet{view: view, latest: map[block.MemberID]block.ID{}, isEnd: map[block.ID]bool{}}
+	return &rangeSet{view: view, latest: map[block.MemberID]block.ID{}, firstSequences: map[block.ID]uint64{}}
 }
 
 // add adds the range of a stored block, and reports false if that is on another branch.
 func (r *rangeSet) add(stored feed.Block) (bool, error) {
 	end := stored.Range.LastID()
-	if r.isEnd[end] {
+	if first, isAdded := r.firstSequences[end]; isAdded {
+		r.firstSequences[end] = min(first, stored.ID.Sequence)
 		return true, nil
 	}
 	earlier, later := cmp.Or(r.latest[end.Creator], end), end
@@ -46,7 +48,7 @@ func (r *rangeSet) add(stored feed.Block) (bool, error) {
 	if isAncestor, err := r.view.IsChainAncestor(earlier, later); !isAncestor || err != nil {
 		return false, err
 	}
-	r.ends, r.latest[end.Creator], r.isEnd[end] = append(r.ends, end), later, true
+	r.ends, r.latest[end.Creator], r.firstSequences[end] = append(r.ends, end), later, stored.ID.Sequence
 	return true, lacev1.CheckLimit("number of ranges in the bundle", len(r.ends), lacev1.MaxExportBlocks)
 }
 
@@ -58,17 +60,29 @@ func (r *rangeSet) addBlock(id block.ID) (bool, error) {
 	return r.add(stored)
 }
 
-func (e *exporter) writeRanges(ctx context.Context, ranges *rangeSet) error {
-	for _, end := range ranges.ends {
-		stored, err := e.waitForBlock(ctx, end, time.Time{})
-		if err != nil {
-			return err
-		}
-		if err := e.writeAttestation(ctx, stored.Range); err != nil {
-			return err
+// visitRanges calls visit, which returns the stored range of a block, until those cover all added blocks. The archive
+// or a repair can have replaced an added range by several shorter ones.
+func (r *rangeSet) visitRanges(visit func(block.ID) (*block.HashedRange, error)) error {
+	for _, end := range r.ends {
+		for next := end; next.Sequence >= r.firstSequences[end]; {
+			signed, err := visit(next)
+			if err != nil {
+				return err
+			}
+			next = signed.ParentID()
 		}
 	}
 	return nil
+}
+
+func (e *exporter) writeRanges(ctx context.Context, ranges *rangeSet) error {
+	return ranges.visitRanges(func(id block.ID) (*block.HashedRange, error) {
+		stored, err := e.waitForBlock(ctx, id, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		return stored.Range, e.writeAttestation(ctx, stored.Range)
+	})
 }
 
 func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequest) error {

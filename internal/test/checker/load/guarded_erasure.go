@@ -20,6 +20,7 @@ func (a *actor) eraseAnsweredRecord(ctx context.Context) {
 	if a.callWithFailover(ctx, "Append", record, &receipt) != "" {
 		return
 	}
+	a.addSecrets(record, receipt.ID)
 	defer a.addReceipt(record, &receipt) // No other client may learn of the record before.
 	var disclosed trace.Disclosed
 	terms := trace.Lookup{ID: receipt.ID, Parts: &trace.Parts{Terms: true}}

@@ -51,11 +51,17 @@ func (a *actor) newRecord() trace.Record {
 	return record
 }
 
+func (a *actor) addSecrets(record trace.Record, id spec.ID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.secrets[spec.Hash(record.Terms)], a.secrets[spec.Hash(record.Payload)] = id, id
+}
+
 func (a *actor) addReceipt(record trace.Record, receipt *trace.Receipt) {
+	a.addSecrets(record, receipt.ID)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.acknowledged[a.organization] = append(a.acknowledged[a.organization], receipt.ID)
-	a.secrets[spec.Hash(record.Terms)], a.secrets[spec.Hash(record.Payload)] = receipt.ID, receipt.ID
 }
 
 // appendRecords appends one record or a batch, and then sometimes repeats or misuses the idempotency key.
