@@ -40,7 +40,8 @@ const faultKillNetwork = "kill-network"
 
 // exclusiveFaults involve other organizations, so each gets a round of its own.
 var exclusiveFaults = []string{
-	"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "lose-site", "archive-restore", "corrupt-sealed",
+	"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "lose-two", "lose-site", "archive-restore",
+	"corrupt-sealed",
 }
 
 // scenarios holds the faults. Most damage at most one disk, that of nodes[0], as docs/fault-model.md requires.
