@@ -22,6 +22,9 @@ can have read an earlier head. A deposed leader's late head is deleted within 20
 
 A leader never replaces a backup with entries that its log lacks, since that may be the only copy of them. The price is that erasures wait for the operator.
 
+One damaged object fails the whole restore. A random sample every 10 minutes would have found it among 10,000 after 70 days, so the leader reads the objects in order, and
+`lace check` reads all. The repair uploads everything again, at 16 MiB/s; until it ends, the backup has only the start of the log.
+
 ## Measured
 
 Two organizations on four cores, the archive in a local directory:

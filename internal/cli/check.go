@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +26,8 @@ func newCheckCommand(env *environment) *cobra.Command {
 		Short: "Verify the whole data directory of a stopped node",
 		Long: `Verify the whole data directory of a stopped node: every checksum, hash, credential and
 signature of the graph, the presence of every predecessor, each own record against its commitment,
-the lines of the access log, and the checksums of the indexes. It then verifies the organization's archive.
-It writes nothing, so the directory can be a read-only snapshot.`,
+the lines of the access log, and the checksums of the indexes. It then verifies the organization's archive
+and continuous backup. It writes nothing, so the directory can be a read-only snapshot.`,
 		Args: cobra.NoArgs,
 	}
 	skipsArchive := command.Flags().Bool("skip-archive", false, "do not read the whole archive")
@@ -80,21 +81,32 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 			return err
 		}
 		report.Problems = append(report.Problems, apiProblems...)
+		var backupErr error
+		if !*skipsArchive {
+			report.BackupObjectCount, backupErr = setup.VerifyBackup(command.Context())
+		}
+		localProblemCount := len(report.Problems)
+		if backupErr != nil {
+			report.Problems = append(report.Problems, "continuous backup: "+backupErr.Error())
+		}
 		err = env.printResult(report, func(w io.Writer) {
 			fmt.Fprintf(w, "roster\t%d updates, %d equivocation proofs\n", report.UpdateCount, report.ProofCount)
 			fmt.Fprintf(w, "graph\t%d blocks under %d signatures\n", report.BlockCount, report.SignatureCount)
 			if report.ArchivedSegmentCount > 0 {
 				fmt.Fprintf(w, "archive\t%d blocks in %d segments\n", report.ArchivedBlockCount, report.ArchivedSegmentCount)
 			}
+			if report.BackupObjectCount > 0 {
+				fmt.Fprintf(w, "backup\t%d objects\n", report.BackupObjectCount)
+			}
 			fmt.Fprintf(w, "own chain\t%d records, %d erased\n", report.RecordCount, report.ErasedCount)
 			for _, problem := range report.Problems {
 				fmt.Fprintf(w, "problem\t%s\n", problem)
 			}
 		})
-		if err == nil && len(report.Problems) > 0 {
-			return withHint(fmt.Errorf("%s has %d problems", directory, len(report.Problems)),
+		if err == nil && localProblemCount > 0 {
+			return withHint(fmt.Errorf("%s has %d problems", directory, localProblemCount),
 				"start the node, which repairs all but the access log from its siblings and peers")
 		}
-		return err
+		return cmp.Or(err, backupErr)
 	})
 }

@@ -66,6 +66,15 @@ func (s *Setup) probeBackup(ctx context.Context) error {
 	return explainBackupError(err)
 }
 
+// VerifyBackup reads the whole continuous backup, if the node is set to have one.
+func (s *Setup) VerifyBackup(ctx context.Context) (objectCount uint64, _ error) {
+	location, err := s.LocateBackup(ctx)
+	if location == nil || err != nil {
+		return 0, err
+	}
+	return logbackup.Verify(ctx, *location)
+}
+
 func explainBackupError(err error) error {
 	if errors.Is(err, objectstore.ErrVersioned) {
 		return fmt.Errorf(

@@ -57,8 +57,10 @@ type CheckReport struct {
 	SignatureCount       uint64 `json:"signature_count"`
 	ArchivedSegmentCount uint32 `json:"archived_segment_count,omitempty"`
 	ArchivedBlockCount   uint64 `json:"archived_block_count,omitempty"`
-	RecordCount          uint64 `json:"record_count"`
-	ErasedCount          uint64 `json:"erased_count"`
+	// BackupObjectCount is left to the caller, who verifies the continuous backup.
+	BackupObjectCount uint64 `json:"backup_object_count,omitempty"`
+	RecordCount       uint64 `json:"record_count"`
+	ErasedCount       uint64 `json:"erased_count"`
 	// Problems is empty if the directory is intact.
 	Problems []string `json:"problems"`
 }

@@ -398,13 +398,56 @@ func TestDamagedBackupFailsItsRestoreAndIsWrittenAgain(t *testing.T) {
 		if _, err := f.restoreLog(); !errors.Is(err, ErrDamaged) {
 			t.Errorf("the restore returns %v, expected ErrDamaged", err)
 		}
-		f.now = f.now.Add(sampleInterval)
+		f.now = f.now.Add(maxScrubInterval)
 		if _, err := writer.tryRound(); !errors.Is(err, ErrDamaged) {
 			t.Errorf("the round returns %v, expected ErrDamaged", err)
 		}
 		writer.completeRound()
 		f.checkRestore()
 	}
+}
+
+func TestVerifyAndTheScrubFindEachDamagedObject(t *testing.T) {
+	for index, objectCount := 0, 1; index < objectCount; index++ {
+		f := newFixture(t)
+		writer := f.electLeader()
+		f.appendRecords(1, chunkBytes)
+		for range 4 {
+			f.appendRecords(fanOut, 0)
+			writer.completeRound()
+		}
+		objectCount = len(f.objects.ListAll())
+		if count, err := Verify(t.Context(), f.location); int(count) != objectCount || err != nil {
+			t.Fatalf("Verify returns %d and %v, expected %d objects", count, err, objectCount)
+		}
+		f.objects.FlipBit(f.objects.ListAll()[index], 0.5)
+		if _, err := Verify(t.Context(), f.location); !errors.Is(err, ErrDamaged) {
+			t.Errorf("Verify returns %v, expected ErrDamaged", err)
+		}
+		var err error
+		for count := 0; count < objectCount && err == nil; count += scrubStepCount {
+			f.now = f.now.Add(maxScrubInterval)
+			_, err = writer.tryRound()
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Errorf("a pass of the scrub returns %v, expected ErrDamaged", err)
+		}
+	}
+}
+
+func TestVerifyTakesNoSupersededObjectForLost(t *testing.T) {
+	f := newFixture(t)
+	writer := f.electLeader()
+	f.appendRecords(fanOut, 0)
+	writer.completeRound()
+	earlier := writer.head
+	f.erase(1)
+	writer.completeRound()
+	writer.completeRound()
+	if err := earlier.verifyObject(t.Context(), f.location.getObjects(earlier), 0); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the superseded page gives %v, expected ErrDamaged", err)
+	}
+	requireNoError(t, f.location.verifyCurrentObject(t.Context(), earlier, 0))
 }
 
 func TestEveryNodeReportsTheAgeOfTheBackup(t *testing.T) {

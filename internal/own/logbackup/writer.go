@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -22,8 +21,6 @@ const (
 	maxRoundBytes = 32 << 20
 	// maxRoundDeletionCount does the same for superseded objects.
 	maxRoundDeletionCount = 1024
-	// sampleInterval separates the checks of a random chunk and a random record's key.
-	sampleInterval = 10 * time.Minute
 )
 
 var errLaterWriter = errors.New("a later leader, or a cluster that was restored since, writes the backup")
@@ -57,7 +54,8 @@ type writer struct {
 	// garbage names the objects that no current or future head has.
 	garbage []string
 	// writtenAt is that of the last head that was due even if idle.
-	writtenAt, sampledAt time.Time
+	writtenAt time.Time
+	scrub     scrub
 }
 
 // load continues the latest head, if the log still has all of its entries.
@@ -111,7 +109,7 @@ func (w *writer) runRound(ctx context.Context, snapshot Snapshot, takenAt time.T
 		err = w.deleteEarlierHeads(ctx)
 	}
 	if err == nil {
-		err = w.sample(ctx, takenAt)
+		err = w.scrub.advance(ctx, w.head, w.getObjects(w.head), takenAt)
 	}
 	if errors.Is(err, ErrDamaged) {
 		w.logger.Error("the continuous backup is damaged, and is written again", "error", err)
@@ -224,27 +222,4 @@ func (w *writer) deleteGarbage(ctx context.Context, count int) error {
 		w.logger.Debug("a superseded object of the backup remains", "error", err)
 	}
 	return ctx.Err()
-}
-
-// sample finds a store that has lost the objects, which no other request would.
-func (w *writer) sample(ctx context.Context, now time.Time) (err error) {
-	if now.Sub(w.sampledAt) < sampleInterval {
-		return nil
-	}
-	all, chunks := w.getObjects(w.head), slices.Clone(w.head.recent[:min(len(w.head.recent), 1)])
-	if count := w.head.keys.count(); count > 0 {
-		_, err = w.head.keys.get(ctx, all, rand.Uint64N(count))
-	}
-	if count := w.head.chunks.count(); count > 0 && err == nil {
-		var chunk reference
-		chunk, err = w.head.chunks.get(ctx, all, rand.Uint64N(count))
-		chunks = append(chunks, chunk)
-	}
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		_, err = all.get(ctx, chunks[i])
-	}
-	if err == nil {
-		w.sampledAt = now
-	}
-	return err
 }

@@ -92,6 +92,13 @@ func TestContinuousBackupOutlastsTheLossOfAllDisks(t *testing.T) {
 	}
 
 	o.stopAll()
+	runLace(t, "check", "--config", o.Nodes[0].Config)
+	directories, err := filepath.Glob(settings.Directory + "/*/records/*/*")
+	requireNoError(t, err)
+	for _, directory := range directories[:len(directories)/2] {
+		requireNoError(t, os.RemoveAll(directory))
+	}
+	requireLaceFails(t, "the backup is damaged", "check", "--config", o.Nodes[0].Config)
 	settings.KeyFile = generateArchiveKey(t)
 	o.setArchive(settings)
 	requireLaceFails(t, "another archive.key_file", "config", "check", "--config", o.Nodes[0].Config)
