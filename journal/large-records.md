@@ -43,6 +43,10 @@ The first version gave up on a follower's receipt after a timeout, and so sent t
 | Acknowledgement p99, ms | 151, 155, 184 | 165, 106, 135 |
 | Visibility p99 at the last node, ms (300) | 328, 313, 343 | **316**, 260, **343** |
 
+The slowest blocks spent 120 ms at the leader between their fsync and the watch, whose goroutine queued behind the backlog of signing jobs. Now only one job per core is
+runnable. Alternating runs on the shared machine, at a load average of 45 to 55: visibility p99 1,571, 421 and 374 ms → 1,919, **260 and 266**; acknowledgement p99 1,093, 316 and 467 →
+2,656, 285 and 172. The first pair did not keep up with the rate. It was not repeated on the quiet VM.
+
 Receipts take 37% of the leader. Each is a signature on its own block, which programs verify, so one per batch is a choice of the caller: `omit_signature`, which
 `lace import` uses. The benchmark does not, and the gain was not timed.
 

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"runtime"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -163,6 +164,7 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 
 func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, keys *keySelector) {
 	s.receipts = &receiptSigner{networkID: options.NetworkID, loop: options.Loop, chain: s.chain, keys: keys}
+	s.receipts.slots = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 	s.publisher = &publisher{
 		networkID:       options.NetworkID,
 		publishInterval: options.PublishInterval,

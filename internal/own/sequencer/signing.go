@@ -3,6 +3,7 @@ package sequencer
 import (
 	"crypto"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,9 @@ type receiptSigner struct {
 	// tokenMutex keeps the jobs that wait for a token out of its own queue, where a job cannot give up, and where
 	// publication would wait for all of them.
 	tokenMutex sync.Mutex
+	// slots has an element for each job that signs in memory. Goroutines run in order of arrival, so without it every tick
+	// and watch would wait for the whole backlog of receipts.
+	slots chan struct{}
 }
 
 // enqueue chooses the key of each receipt of a batch, for startJobs.
@@ -133,12 +137,18 @@ func (b *appendBatch) mayBlock() bool {
 func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int) {
 	var remainingJobs atomic.Int64
 	jobCount := max((receiptCount+receiptsPerJob-1)/receiptsPerJob, 1)
-	if batches[0].mayBlock() {
+	mayBlock := slices.ContainsFunc(batches, (*appendBatch).mayBlock)
+	if mayBlock {
 		jobCount = 1 // A token signs in order of arrival, so more jobs would only delay other batches and publication.
 	}
 	remainingJobs.Store(int64(jobCount))
 	for job := range jobCount {
 		r.loop.Offload(func() {
+			if !mayBlock {
+				r.slots <- struct{}{}
+				defer func() { <-r.slots }()
+				runtime.Gosched() // The previous job has passed on its time slice.
+			}
 			r.signShare(batches, job, jobCount)
 			if remainingJobs.Add(-1) == 0 {
 				completeBatches(batches)
