@@ -59,19 +59,21 @@ func (a *actor) readRecord(ctx context.Context) {
 	}
 }
 
-// followBlocks reads all blocks that filter selects with one cursor, which it moves between nodes.
+// followBlocks reads all blocks that query selects with one cursor, which it moves between nodes.
 // Each call is a watch with probability watchShare, and otherwise a list. It returns at the final heads.
-func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShare float64) {
-	query := trace.Query{Filter: filter, IncludeAttestations: true}
-	heads := map[spec.Member]uint64{}
+func (a *actor) followBlocks(ctx context.Context, query trace.Query, watchShare float64) {
+	filter, heads := query.Filter, map[spec.Member]uint64{}
 	hasMore := true
 	handlePage := func(page *trace.Page) bool {
-		query.Cursor = page.Cursor
+		if page.CursorSuffix == "" {
+			query.Cursor = page.Cursor
+		}
+		query.Cursor += page.CursorSuffix
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		for _, block := range page.Blocks {
 			heads[block.Creator] = block.Sequence
-			if watchShare == 1 && !a.isDishonest(block.Creator) {
+			if watchShare == 1 && query.IncludeAttestations && !a.isDishonest(block.Creator) {
 				a.observed[a.organization] = append(a.observed[a.organization], block.ID)
 			}
 		}
@@ -84,7 +86,8 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 	}
 	for hasMore && Sleep(ctx, retryInterval/5) {
 		event := a.newEvent("ListBlocks")
-		event.Session = a.name
+		// Only the binary format shares its pages, and lets the previous release ignore a new field.
+		event.Session, event.GRPC = a.name, event.GRPC || query.AcceptCursorSuffix
 		callContext, cancel := context.WithTimeout(ctx, time.Duration(100+a.random.IntN(900))*time.Millisecond)
 		var page trace.Page
 		if a.random.Float64() < watchShare {

@@ -94,13 +94,19 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		repeat(organization, 300*time.Millisecond, (*actor).exportBundle)
 		repeat(organization, time.Second, (*actor).exportPeriod)
 		repeat(organization, retryInterval, (*actor).watchFrontier)
-		watcher, filteredWatcher, lister := w.newActor(organization), w.newActor(organization), w.newActor(organization)
 		decisionWatcher := w.newActor(organization)
 		w.followers.Go(func() { decisionWatcher.followDecisions(readContext) })
 		oneCreator := trace.Filter{Creators: []spec.Member{setup.Members[(organization+1)%len(setup.Members)]}}
-		w.followers.Go(func() { watcher.followBlocks(readContext, trace.Filter{}, 1) })
-		w.followers.Go(func() { filteredWatcher.followBlocks(readContext, oneCreator, 0.5) })
-		w.followers.Go(func() { lister.followBlocks(readContext, trace.Filter{}, 0.1) })
+		follow := func(query trace.Query, watchShare float64) {
+			a := w.newActor(organization)
+			w.followers.Go(func() { a.followBlocks(readContext, query, watchShare) })
+		}
+		follow(trace.Query{IncludeAttestations: true}, 1)
+		follow(trace.Query{Filter: oneCreator, IncludeAttestations: true}, 0.5)
+		follow(trace.Query{IncludeAttestations: true}, 0.1)
+		for range 2 {
+			follow(trace.Query{AcceptCursorSuffix: true}, 1)
+		}
 	}
 	for _, node := range client.ListNodes() {
 		w.readers.Go(func() { w.pollNode(readContext, node, "GetFrontier", frontierInterval) })

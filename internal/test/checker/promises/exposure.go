@@ -142,7 +142,7 @@ func (c *checker) addBlock(at call, event trace.Event, request trace.Lookup, res
 	switch event.Code {
 	case "":
 		c.assert(Hashes, response.Block.ID == request.ID, "%s returned %s for %s", at, response.Block.ID, request.ID)
-		c.addBlocks(at, []trace.Block{response.Block}, []trace.Attestation{response.Attestation})
+		c.addBlocks(at, []trace.Block{response.Block}, []trace.Attestation{response.Attestation}, true)
 	case "not_found":
 		c.addNotFound(at, request.ID)
 	}
@@ -277,7 +277,7 @@ func (c *checker) checkDelay(at call, missing position) {
 func (c *checker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {
 	if event.Code == "" {
 		c.addEvidence(at, page.Evidence)
-		c.addBlocks(at, page.Blocks, page.Attestations)
+		c.addBlocks(at, page.Blocks, page.Attestations, query.IncludeAttestations)
 	}
 	if event.Session == "" {
 		return nil

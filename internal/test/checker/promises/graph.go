@@ -59,7 +59,7 @@ func (c *checker) addID(at call, id spec.ID) {
 }
 
 // addBlocks verifies the headers of one response against their IDs and the attestations of that response.
-func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.Attestation) {
+func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.Attestation, needsAttestations bool) {
 	attested := map[spec.ID]bool{}
 	for _, entry := range attestations {
 		key := spec.Hash(sha256.Sum256(entry.Encoding))
@@ -84,7 +84,9 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 	}
 	for _, block := range blocks {
 		computed := block.ComputeID()
-		c.assert(Signatures, attested[block.ID], "%s returned %s without a valid attestation", at, block.ID)
+		if needsAttestations {
+			c.assert(Signatures, attested[block.ID], "%s returned %s without a valid attestation", at, block.ID)
+		}
 		c.checkMarks(at, block.ID, block.CreatorConvicted, block.Revoked)
 		if !c.assert(Hashes, computed == block.ID, "%s returned %s, whose header hashes to %s", at, block.ID, computed) {
 			continue

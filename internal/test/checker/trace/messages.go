@@ -103,6 +103,7 @@ type Query struct {
 	Cursor              string `json:"cursor,omitempty"`
 	Limit               int    `json:"limit,omitempty"`
 	IncludeAttestations bool   `json:"include_attestations"`
+	AcceptCursorSuffix  bool   `json:"accept_cursor_suffix,omitempty"`
 }
 
 // Block is an exposed header.
@@ -136,6 +137,7 @@ type Page struct {
 	Attestations []Attestation `json:"attestations"`
 	Evidence     []Evidence    `json:"evidence"`
 	Cursor       string        `json:"cursor"`
+	CursorSuffix string        `json:"cursor_suffix,omitempty"`
 	HasMore      bool          `json:"has_more"`
 }
 
