@@ -27,6 +27,9 @@ The barrier still fails after 3 s without progress. Unary calls keep their short
 further behind, was refused three times instead of 50, and served once it had reached its target after 22 s. The mirror case, a node that is
 seconds ahead of two starved siblings, waits up to 15 s for the second holder of its first response.
 
+The first version also let a returning caller's stream stay silent for 3 s instead of 1 s, so that a starved node would not end it between two
+fsyncs. `lacecheck` reported that as a broken promise ([bug 702](bugs/702-returning-caller-silent-at-stale-node.md)).
+
 ## A whole organization on 12% of a core
 
 `starved-member.json` is a question of capacity. From its partition's end, a node must store 1.4 million blocks in about 14 s, which leaves 1.2 µs

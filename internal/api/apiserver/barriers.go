@@ -146,7 +146,7 @@ func (s *backend) awaitDocumentHolder(ctx context.Context) error {
 }
 
 // runHolderBarrier gives a stream more time, since its client would have to open another. A stream is silent
-// meanwhile, so that time ends once the node is not current, except for a returning caller.
+// meanwhile, so that time ends once the node is not current.
 func (s *backend) runHolderBarrier(ctx context.Context, wait func(context.Context) error) error {
 	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.Spec.StreamType == connect.StreamTypeUnary {
 		return runBarrier(ctx, barrierTimeout, wait)
@@ -155,8 +155,7 @@ func (s *backend) runHolderBarrier(ctx context.Context, wait func(context.Contex
 		startedAt := time.Now()
 		err := runBarrier(ctx, streamHolderPeriod, wait)
 		hasTimedOut := err != nil && ctx.Err() == nil && time.Since(startedAt) >= streamHolderPeriod
-		isStale := s.Replica.CheckCurrent() != nil && !isReturningCaller(ctx)
-		if !hasTimedOut || isStale || !time.Now().Before(deadline) {
+		if !hasTimedOut || s.Replica.CheckCurrent() != nil || !time.Now().Before(deadline) {
 			return err
 		}
 	}
@@ -207,5 +206,6 @@ func (b *barrierStream) Send(message any) error {
 			return err
 		}
 	}
+	clearReturningMark(b.ctx)
 	return b.ServerStream.Send(message)
 }

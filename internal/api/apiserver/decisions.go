@@ -205,7 +205,7 @@ func (s *decisionService) WatchDecisions(
 		response, shown, hasMore, err := s.readChanges(ctx, changes, filter)
 		isDue := len(response.GetChanges()) > 0
 		if err == nil && !isDue {
-			isDue, err = pulse.isDue(ctx, staleness)
+			isDue, err = pulse.isDue(staleness)
 		}
 		if err == nil && isDue {
 			pulse.sentAt = time.Now()

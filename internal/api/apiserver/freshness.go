@@ -8,7 +8,6 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
-	"github.com/salvora/blocklace/internal/graph/quorum"
 )
 
 // nodeState is how much a node knows about the blocks that it lacks.
@@ -79,9 +78,9 @@ type heartbeat struct {
 
 // isDue reports whether a stream that has no news must send a response. It fails if the stream must end
 // instead. staleness is the result of checkCurrent before the stream looked for news.
-func (h *heartbeat) isDue(ctx context.Context, staleness error) (bool, error) {
+func (h *heartbeat) isDue(staleness error) (bool, error) {
 	silence := time.Since(h.sentAt)
-	if staleness != nil && silence > maxStaleSilence && (silence > quorum.MaxStaleness || !isReturningCaller(ctx)) {
+	if staleness != nil && silence > maxStaleSilence {
 		return false, staleness
 	}
 	return silence > lacev1.HeartbeatInterval, nil

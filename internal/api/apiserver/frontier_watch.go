@@ -120,7 +120,7 @@ func (w *frontierWatch) sendChanges(ctx context.Context) error {
 		if err := cmp.Or(forkErr, w.Replica.CheckSharing()); err != nil {
 			return connect.NewError(connect.CodeUnavailable, err.Error())
 		}
-		if isDue, err := w.isDue(ctx, staleness); !isDue {
+		if isDue, err := w.isDue(staleness); !isDue {
 			return err
 		}
 	}

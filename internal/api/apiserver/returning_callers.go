@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -15,8 +16,8 @@ import (
 const maxRefusedStreamCount = 1024
 
 // returningCallers tells which streams have no better node. A node that lags refuses a stream early, so that its client
-// asks a sibling. A client that opens the stream here again would never be served, so it waits for the barriers for as
-// long as the node advances. See journal/slow-node-serves.md.
+// asks a sibling. A client that opens the stream here again would never be served, so its first response waits for the
+// barriers for as long as the node advances. See journal/slow-node-serves.md.
 type returningCallers struct {
 	mutex     sync.Mutex
 	refusedAt map[streamCaller]time.Time
@@ -52,8 +53,21 @@ func (c *returningCallers) markContext(ctx context.Context) context.Context {
 	if time.Since(c.refusedAt[getStreamCaller(ctx)]) > 2*quorum.MaxStaleness {
 		return ctx
 	}
-	return context.WithValue(ctx, returningCallerKey{}, true)
+	mark := new(atomic.Bool)
+	mark.Store(true)
+	return context.WithValue(ctx, returningCallerKey{}, mark)
 }
 
-// isReturningCaller reports whether the node had refused the same stream to the same host just before this call.
-func isReturningCaller(ctx context.Context) bool { return ctx.Value(returningCallerKey{}) != nil }
+// isReturningCaller reports whether the node had refused the same stream to the same host just before this call, which
+// has sent no response yet.
+func isReturningCaller(ctx context.Context) bool {
+	mark, isMarked := ctx.Value(returningCallerKey{}).(*atomic.Bool)
+	return isMarked && mark.Load()
+}
+
+// clearReturningMark precedes a response. From then on the client takes silence to mean that the node is current.
+func clearReturningMark(ctx context.Context) {
+	if mark, isMarked := ctx.Value(returningCallerKey{}).(*atomic.Bool); isMarked {
+		mark.Store(false)
+	}
+}

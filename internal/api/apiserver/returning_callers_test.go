@@ -26,6 +26,12 @@ func TestLaggingNodeRefusesAStreamEarlyAndServesItsReturningCaller(t *testing.T)
 	if response, err := served.Receive(); err != nil || len(response.GetHeads()) != 1 {
 		t.Fatalf("the second watch has received {%v} and error %v, expected one head", response, err)
 	}
+	respondedAt := time.Now()
+	_, err = served.Receive()
+	f.expectCode("silent watch", err, connect.CodeUnavailable)
+	if silence := time.Since(respondedAt); silence >= quorum.MaxStaleness {
+		t.Errorf("the watch was silent for %v at a stale node, expected about %v", silence, maxStaleSilence)
+	}
 	for range 2 {
 		_, err = f.api.GetFrontier(t.Context(), &lacev1.GetFrontierRequest{})
 		f.expectCode("unary call", err, connect.CodeUnavailable)

@@ -167,7 +167,7 @@ func (w *watch) waitForNews(ctx context.Context, changed <-chan struct{}, poll *
 			return
 		}
 		isUnannounced := func(proof *block.EquivocationProof) bool { return !w.announced[proof.Offender()] }
-		if isDue, err := w.isDue(ctx, w.checkCurrent()); isDue || err != nil || w.Replica.Roster() != w.creators.roster ||
+		if isDue, err := w.isDue(w.checkCurrent()); isDue || err != nil || w.Replica.Roster() != w.creators.roster ||
 			slices.ContainsFunc(w.Replica.Evidence(), isUnannounced) {
 			return
 		}
@@ -270,7 +270,7 @@ func (w *watch) fillResponse(
 	}
 	isDue := hasNews || hasBlocks
 	if !isDue {
-		if isDue, err = w.isDue(ctx, staleness); err != nil {
+		if isDue, err = w.isDue(staleness); err != nil {
 			return 0, err
 		}
 	}

@@ -57,11 +57,12 @@ func (t *Tracker) AwaitSiblingFrontier(ctx context.Context, selectsCreator func(
 	progressTimer, missingCount := time.NewTimer(MaxStaleness), uint64(math.MaxUint64)
 	defer progressTimer.Stop()
 	for changed := t.options.Store.Changed(); !barrier.IsPassed(); {
+		if missingCount == math.MaxUint64 {
+			missingCount = barrier.countMissing()
+		}
 		select {
 		case frontier := <-barrier.received:
 			barrier.addTarget(frontier)
-			missingCount = barrier.countMissing()
-			progressTimer.Reset(MaxStaleness)
 		case <-progressTimer.C:
 			previousCount := missingCount
 			if missingCount = barrier.countMissing(); missingCount >= previousCount {
