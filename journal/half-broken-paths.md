@@ -71,6 +71,8 @@ predecessor's if that was lower.
 | 20,000: elections | 0 | 0 |
 | 30,000: elections | 3 | 0 |
 
+At 20,000, the visibility p99 was 447 ms in that run and 298 on later code, with the load generator on the nodes' cores.
+
 On 495 VMs, 165 organizations had 71 and 79 transfers in 22 s under `e5fe6420`, and 82 to 91 under that rule; the early election of
 [leader-failover](leader-failover.md) was attempted once per run at most. No leadership went back and forth. But two thirds of the transfers left a VM
 that lost under 10% of its time and had spare CPU time, and about a fifth went to a worse one, mostly while the load ramped up. A delay of 5 ms

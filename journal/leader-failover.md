@@ -58,7 +58,14 @@ Longest acknowledgement in ms, one run each on four shared cores:
 | | Kill | Pause | Partition |
 |---|---|---|---|
 | `e5fe6420` | 103 | 744 | 1,349 |
-| Both changes | 89 | 350 | 375 |
+| Both changes, from 275 ms | 89 | 350 | 375 |
+| From 250 ms, on later code; three runs | 178 to 196 | 322 to 349 | 333 to 344 |
+
+The kill has become slower because the killed process now closes its sockets after 100 ms instead of 10. With two Ps it does not (97 ms in all), so the
+probable cause is the kernel's teardown of the AIO contexts of `vfs`. The workload still fails its limit
+of 30 ms for the acknowledgement p99 without faults: 34 to 35 ms, and 22 without references. At the leader, a reference costs a second round trip,
+in which a sibling states that it has not barred the creator. Sending such records to a follower would pass the workload, but only because its client
+is beside all three nodes at once.
 
 ## Wrong guesses
 

@@ -55,4 +55,14 @@ each, and one with switching. The best path to it has a p99 of 136, and a direct
 Differences under 30 ms come from the tick interval, which followed the shared machine's load. CUBIC survives 1% here only because
 some peers are near, and failover moves creators off a stalled link.
 
-With 20 random peers, the best path is within 3 ms of a direct link, so peers chosen by region could gain nothing but hops.
+In the smallest region, with the product's own intervals and one run each, the best path has a p99 of 165 and a direct link 133:
+
+| Loss | Visibility p99 | Beyond the best path, p99 |
+|---|---|---|
+| 0 | 253 | **123** (the target is 100) |
+| 0.1% | 384 | 276 |
+| 1% | 485 | 362 |
+
+What lies beyond the best path is the wait for the publication and for each relay's tick, as in one region; it was 109 to 162 ms in the other runs without loss.
+With 20 random peers the best path is within 3 to 32 ms of a direct link, so peers chosen by region could gain little. They, a second entry and datagrams were not
+built. All six regions at once need 22 cores, and were not run.
