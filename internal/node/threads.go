@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	singlePCPUShare = 0.6
 )
 
+// Many short calls fill the core without taking whole time slices, and make the most wake-ups. So a node keeps one P
+// from this many goroutine switches per second. See journal/decision-load.md.
+const minSinglePSwitchRate = 20_000
+
 // coreCount is the number of cores that the process may use.
 var coreCount = runtime.GOMAXPROCS(0)
 
@@ -34,16 +39,18 @@ func tuneProcs() (adjust func()) {
 	}
 	// The start replays logs and rebuilds indexes.
 	setProcCount(2)
-	previousAt, previousCPUTime := time.Now(), readCPUTime()
+	previousAt, previousCPUTime, previousSwitchCount := time.Now(), readCPUTime(), estimateSwitchCount()
 	return func() {
-		now, cpuTime := time.Now(), readCPUTime()
-		switch share := (cpuTime - previousCPUTime).Seconds() / now.Sub(previousAt).Seconds(); {
+		now, cpuTime, switchCount := time.Now(), readCPUTime(), estimateSwitchCount()
+		seconds := now.Sub(previousAt).Seconds()
+		share, switchRate := (cpuTime-previousCPUTime).Seconds()/seconds, float64(switchCount-previousSwitchCount)/seconds
+		switch {
+		case share < singlePCPUShare || switchRate >= minSinglePSwitchRate:
+			setProcCount(1)
 		case share > sparePCPUShare:
 			setProcCount(2)
-		case share < singlePCPUShare:
-			setProcCount(1)
 		}
-		previousAt, previousCPUTime = now, cpuTime
+		previousAt, previousCPUTime, previousSwitchCount = now, cpuTime, switchCount
 	}
 }
 
@@ -56,4 +63,14 @@ func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// estimateSwitchCount returns how often the runtime has resumed a goroutine. It records the latency of one in eight.
+func estimateSwitchCount() (count uint64) {
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(samples)
+	for _, bucketCount := range samples[0].Value.Float64Histogram().Counts {
+		count += 8 * bucketCount
+	}
+	return count
 }
