@@ -195,11 +195,12 @@ type node struct {
 	index     *refindex.Index
 	directory string
 	statesFS  vfs.FS
+	indexFS   vfs.FS
 	budget    diskspace.Budget
 }
 
 func (w *world) startNode() *node {
-	n := &node{world: w, directory: w.TempDir(), statesFS: vfs.Default}
+	n := &node{world: w, directory: w.TempDir(), statesFS: vfs.Default, indexFS: vfs.Default}
 	n.store = testnetwork.Must(
 		blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: n.directory + "/graph", NetworkID: w.ID}),
 	)
@@ -214,7 +215,7 @@ func (w *world) startNode() *node {
 func (n *node) start() {
 	matcher, logger := NewMatcher(n.Members[0].ID), slog.New(slog.DiscardHandler)
 	n.index = refindex.Open(refindex.Options{
-		FS: vfs.Default, Directory: n.directory + "/references", View: n.store.Durable(), AppendKeys: matcher.AppendKeys,
+		FS: n.indexFS, Directory: n.directory + "/references", View: n.store.Durable(), AppendKeys: matcher.AppendKeys,
 		IsOverloaded: func() bool { return false }, Logger: logger,
 	})
 	n.Service = Start(Options{

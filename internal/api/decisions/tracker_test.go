@@ -3,8 +3,13 @@ package decisions
 import (
 	"flag"
 	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 )
@@ -46,6 +51,33 @@ func TestNodeIsUnreadyFromItsStartUntilTheRebuildEnds(t *testing.T) {
 		}
 	}()
 	n.waitUntil("the node is ready", func() bool { return n.DescribeWait() == "" })
+}
+
+func TestNodeIsUnreadyUntilItsIndexCanAnswer(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	for range 20 { // three files of the index
+		for range 10_000 {
+			n.chains[1].AppendHeader(block.Header{Tags: drawDecoyTag()})
+		}
+		n.receive(n.chains...)
+	}
+	n.stop()
+	must(t, os.RemoveAll(filepath.Join(n.directory, "references")))
+	// The first query gives up after 2 s of waiting for the first file.
+	var isStarted atomic.Bool
+	delay := sync.OnceFunc(func() { time.Sleep(2500 * time.Millisecond) })
+	n.indexFS = hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+		if operation == hookfs.Sync && isStarted.Load() {
+			delay()
+		}
+		return nil
+	})
+	n.start()
+	isStarted.Store(true)
+	n.waitUntil("the node is ready", func() bool { return n.DescribeWait() == "" })
+	if n.tracker.result.Load().position == nil {
+		t.Error("the node is ready before a step has reached the end of the index")
+	}
 }
 
 var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
