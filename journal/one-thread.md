@@ -38,7 +38,8 @@ between them, so the runs are formally invalid.
 
 One P, and a second while the process takes over 0.7 of its core. With one P, the network is polled only when no goroutine is
 runnable, or every 10 ms, so each step of an append would wait for a time slice behind a pack or an export. The node's own CPU share
-shows that case, and a VM that loses its time to the host never reaches it, which is where the second P costs most.
+shows that case, and a VM that loses its time to the host never reaches it, which is where the second P costs most. A node that fills
+its core with [short calls](decision-load.md) also keeps one P.
 
 AIO is used only with one P. With a spare one, a blocked thread costs nothing, and `fdatasync` stays visible to `strace`. A kernel or
 a seccomp profile that refuses AIO gets the blocking call.

@@ -1,0 +1,54 @@
+# Decisions at the peak
+
+## Problem
+
+At 750 decisions/s the one node that took all calls fell behind with the graph, and 100 idle `WatchDecisions` cost 0.35 core. The goal is
+2,000 decisions/s between two one-core organizations, beside 39,000 tagged blocks/s, with a visibility p99 under 300 ms (`decision-pair.json`).
+
+## Changes
+
+"Local" is one organization on three cores of a busy machine, with a simulated counterparty, for 16 s. Its p99 varies by 100 ms between runs.
+
+| Change | Gain |
+|---|---|
+| The client spreads proposals and verdicts over the nodes. A node starts them only when sync and appends leave time, and refuses a queue beyond 1,024 | Local: one node at 0.99 core and 7 s behind, to three at 0.75 to 0.82 and a p99 of 237 to 341 ms. The two parts were not measured apart |
+| A stream wakes only for a transaction, and streams share the encoding of their position | 500 idle watches: from a saturated core to 0.03 core, as a difference of profiles. Without the shared encoding and common timers, 0.06 to 0.10 |
+| Fewer rounds between siblings for each proposal and verdict | Local p99 of 237, 241 and 313 ms against 264 and 273: within the noise |
+| Under overload, the stored states take half of the time at most | Not measured alone |
+| One P from 20,000 goroutine switches per second | Below |
+
+[One thread](one-thread.md) gives a node a second P above 0.7 of its core, which it takes as a sign of long jobs. Decisions reach that share
+with 45,000 to 70,000 short runs per second, against at most 12,000 in `mixed-peak.json`. The second P then only adds wake-ups, and it turns
+off the yields of the stored states, whose steps take half of the core for 0.3 s at a time. `decision-pair.json` on a 32-core sandbox, alternately:
+
+| Variant | Visibility p99, ms | Of the two organizations' blocks | Busiest node, cores | Seconds that the sandbox waited for its host |
+|---|---|---|---|---|
+| `00ebf2ff`, before these changes | The decisions never complete | | | |
+| All but the last change | 960; 664; 386 | 1,117; 825; 467 | 0.91; 0.93; 0.92 | 39; 106; 21 |
+| **One P** | 328; 266; 397 | 378; 293; 485 | 0.85; 0.78; 0.90 | 18; 1; 12 |
+
+So the goal holds in one run of three, the one whose host left it its cores. The host also favored the last row, so the table overstates
+its gain. Locally at 2,800 decisions/s, one P gave 293, 330 and 273 ms against 327, 316 and 304.
+
+## What stands in the way
+
+The profile is flat. Of a node's time, foreign blocks take about a quarter, the handlers a sixth, the own chain's loop a sixth, HTTP/2 an
+eighth, and the stored states and the index a sixth. A call per verdict is the largest avoidable cost: appends share a stream and its batches.
+
+## Tried and dropped
+
+- Queueing a verdict again after its wait for approvals (`experiments/decision-load/resume-queue.patch`): 309, 333 and 237 ms against 352, 259
+  and 260, at 2,300 decisions/s.
+- Steps of the stored states every 200 ms instead of every second, to shorten their bursts: 1,129, 269 and 523 ms, on a machine too noisy to tell.
+
+## A long peak
+
+`decision-peak.json` beside an index of 200 million synthetic entries needs about 60 GB for its 30 minutes, so only its start was run, once each.
+
+| First and last sixth of the run | Visibility p99, ms | Decision p99 | Erasure p99 | Cores |
+|---|---|---|---|---|
+| `e5fe6420`, 72 s | 327; 296 | 488; 555 | 113; 260 | 0.69; 0.93 |
+| New, 144 s | 207; 212 | 334; 352 | 27; 25 | 0.58; 0.57 |
+
+`mixed-peak.json` still fails its limit of 0.35 core: the leader takes 0.43 to 0.45 and the followers 0.29. `Erase` is 1% of the leader's
+profile, and the difference is that of its 1,650 appends/s, a fifth of it for the receipts' signatures.
