@@ -192,6 +192,44 @@ func TestPrefetchReadsAFrontierWithOneRequestPerStripe(t *testing.T) {
 	}
 }
 
+func TestOnlyARepetitiveReaderReadsAhead(t *testing.T) {
+	a := testgraph.NewArchive(network.Roster)
+	const rangeCount, rangeBlocks = 40, 100
+	chain := network.Members[0].NewChain()
+	var ranges []*block.HashedRange
+	for range rangeCount {
+		for range rangeBlocks {
+			chain.AppendHeader(block.Header{Commitment: block.Hash{1}})
+		}
+		ranges = append(ranges, chain.Publish())
+	}
+	a.Commit(buildSegment(a, 1, ranges...))
+	countRequests := func(isRepetitive bool, getIndex func(step int) int) int {
+		reader := a.Open().NewReader(a.Checkpoint)
+		reader.IsRepetitive = isRepetitive
+		state, getCount := must(reader.LoadState(1)), a.Objects.CountGets()
+		for step := range rangeCount * rangeBlocks {
+			index := getIndex(step)
+			hash := must(reader.ReadHash(state.Chains[0], archive.MainBranch, uint64(index+1)))
+			if hash != ranges[index/rangeBlocks].Hashes[index%rangeBlocks] {
+				t.Fatalf("block %d is wrong", index+1)
+			}
+		}
+		return a.Objects.CountGets() - getCount
+	}
+	forward := func(step int) int { return step }
+	backward := func(step int) int { return rangeCount*rangeBlocks - 1 - step }
+	if count := countRequests(false, forward); count < 8 {
+		t.Errorf("an ordinary reader makes %d requests, expected one for each of at least 8 tiles", count)
+	}
+	if count := countRequests(true, forward); count != 1 {
+		t.Errorf("following a branch takes %d requests, expected 1", count)
+	}
+	if count := countRequests(true, backward); count != 3 {
+		t.Errorf("dense lookups take %d requests, expected 3", count)
+	}
+}
+
 // storeTraffic returns a store with one full segment of 300 creators' ranges. Each range has two tips.
 func storeTraffic(
 	a *testgraph.Archive,

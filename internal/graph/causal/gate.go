@@ -45,6 +45,8 @@ type queue struct {
 	// group, unless nil, holds the first groupedCount entries.
 	group        *group
 	groupedCount int
+	// hasArchiveBacklog means that the entries needed maxPrefetchCount reads of the archive when they last waited for it.
+	hasArchiveBacklog bool
 	// entryBuffer backs entries while there is one, as there mostly is.
 	entryBuffer [1]*Entry
 }

@@ -1,5 +1,7 @@
 package causal
 
+import "github.com/salvora/blocklace/block"
+
 const (
 	// maxPrefetchCount reads of the archive are open for one creator's pending ranges, so that its pointers are not
 	// checked one request after another, and a flood of them leaves other creators their share.
@@ -12,7 +14,9 @@ const (
 func (g *Gate) prefetchTargets(blocked *Entry) {
 	view, missCount, distance := g.view.WithArchiveBudget(), 0, 0
 	_, index := g.findPending(blocked.Range.Creator, blocked.Range.First)
-	for _, entry := range g.queues[blocked.Range.Creator].entries[index:] {
+	pending := g.queues[blocked.Range.Creator]
+	defer func() { pending.hasArchiveBacklog = missCount == maxPrefetchCount }()
+	for _, entry := range pending.entries[index:] {
 		if distance++; distance > maxPrefetchDistance {
 			return
 		}
@@ -28,4 +32,14 @@ func (g *Gate) prefetchTargets(blocked *Entry) {
 			}
 		}
 	}
+}
+
+// FindArchiveBacklog returns a creator whose pointers to archived blocks exceed its concurrent reads.
+func (g *Gate) FindArchiveBacklog() (creator block.MemberID, isFound bool) {
+	for _, pending := range g.order {
+		if pending.hasArchiveBacklog {
+			return pending.creator, true
+		}
+	}
+	return creator, false
 }

@@ -121,6 +121,9 @@ func (r *Replica) publishStatus(now time.Time) {
 		takenAt:           now,
 		peerReports:       r.ownChain.collectReports(r.links.open),
 	}
+	if creator, isFound := r.gate.FindArchiveBacklog(); isFound && status.Archive.Problem == "" {
+		status.Archive.Problem = "member " + creator.String() + " references archived blocks faster than they are read"
+	}
 	previous := r.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.
 	const intervalPerCreator = 250 * time.Microsecond

@@ -254,6 +254,38 @@ func TestOldPointersOfOneRangeAreReadConcurrently(t *testing.T) {
 	}
 }
 
+func TestBacklogOfOldPointersNamesItsCreator(t *testing.T) {
+	t.Parallel()
+	s, stopLoad := startArchives(t)
+	s.Clock.RunFor(90 * time.Second)
+	stopLoad()
+	o, referrer := s.Organizations[0], s.Organizations[1]
+	s.Clock.RunFor(5 * time.Second)
+	o.restartWithoutCaches()
+	for _, node := range o.Nodes {
+		node.SetSyncDuration(100 * time.Millisecond)
+	}
+	for _, creator := range []*Organization{o, s.Organizations[2]} {
+		old := creator.listOldBlocks(o.Nodes[0])
+		for offset := range 4 {
+			var targets []block.ID
+			for index := range 16 {
+				targets = append(targets, old[(4*index+offset)*len(old)/64])
+			}
+			referrer.Append(referrer.NewRecord(10, targets...))
+		}
+	}
+	if !s.Clock.RunUntil(5*time.Second, func() bool {
+		return strings.Contains(o.Nodes[0].getArchiveProblem(), referrer.ID.String())
+	}) {
+		t.Errorf("the problem is %q, expected one that names %s", o.Nodes[0].getArchiveProblem(), referrer.ID)
+	}
+	s.CheckFinalState()
+	if problem := o.Nodes[0].getArchiveProblem(); problem != "" {
+		t.Errorf("the problem %q outlasts the backlog", problem)
+	}
+}
+
 func TestEmptyOrOutdatedNodeSkipsToTheArchive(t *testing.T) {
 	t.Parallel()
 	const blockCount = 40_000
