@@ -42,6 +42,8 @@ needed about ten changed lines between them.
   the siblings' fetches for 13 s at a time.
 - After a timeout the store's client fails all requests for a second, and then lets one through. Without the pause each request of a
   sequential loop became the trial, and took 5 s.
+- Tips follow at most 50 distinct pointers below the floor per second and creator (`quota.OldPointerPacer`), a third of what a node checks.
+  A flood then delays only its creator. This holds among members with about the same window, and until someone references the flood.
 
 **Skipping.** An empty node, or one far behind, asks each sibling for a committed segment that the sibling holds, 1 GiB before the archive's end.
 If the archive up to there has every local block, the node leaves a request file, opens its storage again, and builds its graph from that segment's
@@ -68,7 +70,27 @@ replaces the segment by copying the catalog's path. Nothing that was ever propos
 | Cutting | By size only | Every ten minutes gives a quiet network 52,000 tiny segments a year, and a full scan two requests for each. The graph is no backup: peers have it |
 | Who proposes | The leader, after a verdict | The sibling. Then the writer cannot know whether its upload may still commit |
 | A refused upload | Built again under a new ID | Stored again: a slow sibling's verdict could then cover bytes that were overwritten |
+| A flood of old pointers | Pace the tips, only at nodes with a floor | A quota at admission is the complete defense, but only if every member enforces it. It would refuse appends in networks without any archive, so it belongs in the roster, and its burst must be tens, not the design's 1,024, which take 7 s. Passing the delay on to blocks that point to the flood lets one member without an archive end everyone's witnessing for hours. Trusting peers that hold the block lets them make the own chain invalid |
 | Scrub | One random segment every ten minutes, and whatever a read meets | A pass cannot be promised for a history without a bound |
+
+## Measurements
+
+One run each, on four shared cores, with SeaweedFS behind 100 ms. [experiments/archive](experiments/archive) has the script and workloads.
+
+| What | How | Result |
+|---|---|---|
+| Size | `one-organization`, 45,000 blocks/s of 300 creators, 29.4 million blocks | 45.4 bytes per block, with both copies of the metadata |
+| Size with shorter ranges | `BenchmarkSegment`: 12, 3 and 1 blocks per range | 46, 68 and 125 bytes |
+| CPU | 50 s profiles of that workload | Leader 0.013 core. Verification 0.028, summed over the siblings, which alternate |
+| The store hangs for 600 s | That workload for 760 s, window 512 MiB | Visibility p99 142 ms, maximum 455; 248 MiB. The log grew to 1.7 GiB, and shrank by 10 MB/s afterwards |
+| History of 11 windows | `small-window.json`, window 128 MiB | `graph/` at most 115 MiB; memory 367 MiB. The reference index, in `api/`, had 39 MiB more |
+| Restart, at 22 million blocks | The same run | Graph recovered 1.3 s after the node's start message, of which 1.0 s passed until it knew the leader |
+| Replacement, at 23 million | The same run | Own log 2.3 s, skip 0.8 s, graph recovered and current after 23 s; readiness was not timed. The fetch stalled for 8 s in all, probably because a window this small makes the sibling read the archive |
+| Old pointers | The same run, before tips were paced | 100/s from all creators: p99 245 ms. 30/s from one: 150 ms. 300/s from one for 10 s: **10 s for all blocks**, since simulated members point to it at once |
+| A flood of 1,000/s for 10 s | `old-pointers.json`: the blocks of two real organizations | p99 944 ms without paced tips, 165 ms with them |
+| `lace check` | 29.4 million archived blocks | 11 s and 28 s of CPU, beyond the local files' |
+
+A lookup without any cache takes 0.39 ms of CPU. Nothing ran on Amazon, on separate machines, or beyond 34 million blocks.
 
 ## Traps
 
@@ -84,3 +106,4 @@ replaces the segment by copying the catalog's path. Nothing that was ever propos
 - The head of a quiet creator lies below the floor for good. Locating it made witness searches, and the opening of the index, depend on
   the store. `IsStoredBefore` answers from memory.
 - Following a repair must not locate heads through the old, damaged archive. It starts at the floor's own serial.
+- A new SeaweedFS answers its first write at once and delays the second by up to 15 s, which looks like an outage.

@@ -143,7 +143,8 @@ func (r *Replica) runMaintenance(now time.Time) {
 	// the first node's link has no room for the own chain's replication.
 	isInChain := fetches.IsSiblingFetching && r.table.IsCongested(now)
 	r.pacing.isCatchingUp.Store(isLagging && !isInChain || r.table.HasBacklog())
-	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
+	r.oldPointers.Advance(now)
+	r.tips.advance(r.options.Store.Durable(), r.getTipLimit, r.table.GetMeshRate(), now)
 	r.quotas.SetFrontierHeadCount(r.tips.countFrontierHeads())
 	r.updateStall(now)
 	r.publishStatus(now)

@@ -166,6 +166,10 @@ func (s *tipSelector) advance(
 	})
 }
 
+func (r *Replica) getTipLimit(creator block.MemberID) uint64 {
+	return min(r.quotas.GetTipLimit(creator), r.oldPointers.GetTipLimit(creator))
+}
+
 // SelectTips returns up to limit blocks of other members that have a second holder,
 // each later than that member's last tip. With recordsOnly it skips members whose new
 // blocks are all empty, so that witnessing stops when the network is quiet.

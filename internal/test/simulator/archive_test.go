@@ -254,7 +254,7 @@ func TestOldPointersOfOneRangeAreReadConcurrently(t *testing.T) {
 	}
 }
 
-func TestBacklogOfOldPointersNamesItsCreator(t *testing.T) {
+func TestBacklogOfOldPointersIsReportedAndDelaysTips(t *testing.T) {
 	t.Parallel()
 	s, stopLoad := startArchives(t)
 	s.Clock.RunFor(90 * time.Second)
@@ -265,20 +265,32 @@ func TestBacklogOfOldPointersNamesItsCreator(t *testing.T) {
 	for _, node := range o.Nodes {
 		node.SetSyncDuration(100 * time.Millisecond)
 	}
-	for _, creator := range []*Organization{o, s.Organizations[2]} {
+	var last *Record
+	witness := s.Organizations[2]
+	for _, creator := range []*Organization{o, witness} {
 		old := creator.listOldBlocks(o.Nodes[0])
-		for offset := range 4 {
+		for offset := range 8 {
 			var targets []block.ID
 			for index := range 16 {
-				targets = append(targets, old[(4*index+offset)*len(old)/64])
+				targets = append(targets, old[(8*index+offset)*len(old)/128])
 			}
-			referrer.Append(referrer.NewRecord(10, targets...))
+			last = referrer.NewRecord(10, targets...)
+			referrer.Append(last)
+			s.Clock.RunFor(time.Millisecond)
 		}
 	}
 	if !s.Clock.RunUntil(5*time.Second, func() bool {
 		return strings.Contains(o.Nodes[0].getArchiveProblem(), referrer.ID.String())
 	}) {
 		t.Errorf("the problem is %q, expected one that names %s", o.Nodes[0].getArchiveProblem(), referrer.ID)
+	}
+	seconds := 0
+	for ; seconds < 20 && (last.ID.Sequence == 0 || !witness.isWitnessing(last.ID)); seconds++ {
+		witness.Append(witness.NewRecord(10))
+		s.Clock.RunFor(time.Second)
+	}
+	if seconds < 5 || seconds > 9 {
+		t.Errorf("a tip follows 256 old pointers by %d s, expected 5 to 9", seconds)
 	}
 	s.CheckFinalState()
 	if problem := o.Nodes[0].getArchiveProblem(); problem != "" {
