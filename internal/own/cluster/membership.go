@@ -124,7 +124,7 @@ func (m *membership) getNextRecord(isRecovered bool) clusterid.Record {
 	case m.hasLostID && all.areInOneCluster() && m.isOutdated(all) &&
 		all[0].State == clusterid.Member && all[1].State == clusterid.Member:
 		next.State = clusterid.Damaged
-	case m.isOutdated(all):
+	case m.isOutdated(all), m.hasLostFounding(all):
 		next.State = clusterid.Discarded
 	case m.Nonce != 0 && !m.isEmpty() && m.Application.GetChainState().IsConfirmed:
 		next.Nonce = 0 // Its siblings have kept running, so this was the restore of one disk.
@@ -144,6 +144,20 @@ func (m *membership) getNextRecord(isRecovered bool) clusterid.Record {
 func (m *membership) isOutdated(all claims) bool {
 	return all.areInOneCluster() && m.isLaterCluster(all[0]) ||
 		m.IsOverridden && (all[0] == nil && m.isLaterCluster(all[1]) || all[1] == nil && m.isLaterCluster(all[0]))
+}
+
+// hasLostFounding reports that both siblings have joined a cluster that was drawn at the same time as this node's, from
+// a common nonce. That takes an override at a node whose siblings both run, but have no link to each other.
+func (m *membership) hasLostFounding(all claims) bool {
+	if m.State != clusterid.Founder || !all.areInOneCluster() || all[0].ID == m.ID {
+		return false
+	}
+	for index, nonce := range m.Founders {
+		if nonce != 0 && nonce == all[0].Founders[index] {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *membership) hasOfferingSibling(all claims) bool {

@@ -46,6 +46,23 @@ func (c *cluster) recoverFrom(survivor *node) sequencer.Survivor {
 	return report
 }
 
+func TestNeedlessOverrideAtTheFirstStartLeavesOneCluster(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) { // In some, nodes 0 and 1 both draw an ID.
+		c := newCluster(t, seed)
+		c.links.Partition(func(from, to network.Peer) bool { return from.NodeIndex != 2 && to.NodeIndex != 2 })
+		c.nodes[2].start()
+		c.nodes[2].OverrideSiblings()
+		c.clock.RunFor(time.Second)
+		c.nodes[0].start()
+		c.nodes[1].start()
+		c.clock.RunFor(5 * time.Second)
+		c.links.Heal()
+		c.waitUntilReady()
+		c.checkNewCluster(clusterid.ID{})
+	}
+}
+
 func TestRepeatedRecoverFoundsOneCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -305,6 +305,11 @@ func (o *Organization) recoverFromSurvivor() {
 		if (o.hasLostTwoDisks || isFirstStart) &&
 			strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {
 			node.Core().Sequencer.RecoverFromSurvivor(0, func(sequencer.Survivor, error) {})
+			o.hasRecoveredFirstStart = o.hasRecoveredFirstStart || !o.hasLostTwoDisks
+		}
+		if isFirstStart && o.hasRecoveredFirstStart &&
+			strings.Contains(node.Core().Sequencer.Status().WaitingFor, "this node has none") {
+			node.Core().Sequencer.OverridePeers()
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Organization struct {
 	isRestoring bool
 	// hasLostTwoDisks lets the operator run `lace recover`.
 	hasLostTwoDisks bool
+	// hasRecoveredFirstStart lets the operator end that command's wait for peers, if there are none.
+	hasRecoveredFirstStart bool
 	// mayDiverge is that of the restored Backup.
 	mayDiverge bool
 	// restoreCount ends the retries of operations from before a restore.
