@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/salvora/blocklace/internal/api/admission"
@@ -16,7 +17,9 @@ type connection struct {
 	port *Port
 	// socket is below the TLS layer, whose Close could block on a write.
 	socket *outputSocket
-	input  *admission.InputQueue
+	// raw is that of inputSocket.
+	raw   syscall.RawConn
+	input *admission.InputQueue
 	// authorizedCount is the number of calls in progress whose token the node has accepted.
 	authorizedCount atomic.Int64
 	hasAuthorized   atomic.Bool
@@ -73,7 +76,7 @@ func (p *Port) openConnection(accepted net.Conn, isRefused bool) *connection {
 	input := newInputSocket(accepted)
 	socket := &outputSocket{Conn: input}
 	opened := &connection{
-		port: p, socket: socket, input: input.queue, isRefused: isRefused,
+		port: p, socket: socket, raw: input.raw, input: input.queue, isRefused: isRefused,
 		unservedStreams: make(chan struct{}, maxUnservedStreams),
 	}
 	opened.usedAt.Store(int64(time.Since(p.startedAt)))

@@ -46,13 +46,17 @@ type Limits struct {
 	Refused int
 	// MinIdleTime is how long a connection must have had no authorized call before a full port closes it.
 	MinIdleTime time.Duration
+	// AckTimeout, unless it is 0, is how long a client with a call in progress may acknowledge no data.
+	AckTimeout time.Duration
 }
 
 // CountConnections returns how many connections are served.
 func (l Limits) CountConnections() int { return l.LargeWindow + l.SmallWindow }
 
 // DefaultLimits take at most about 200 MiB.
-var DefaultLimits = Limits{LargeWindow: 16, SmallWindow: 1008, Refused: 128, MinIdleTime: 5 * time.Second}
+var DefaultLimits = Limits{
+	LargeWindow: 16, SmallWindow: 1008, Refused: 128, MinIdleTime: 5 * time.Second, AckTimeout: 40 * time.Second,
+}
 
 // Port divides connections among HTTP servers with different buffer sizes.
 type Port struct {
@@ -135,6 +139,9 @@ func (p *Port) Serve(listener net.Listener) error {
 		each.address = listener.Addr()
 		defer func() { _ = each.Close() }()
 		serving.Go(func() { _ = each.server.Serve(each) }) // fails only once the tier or its server is closed
+	}
+	if p.limits.AckTimeout > 0 {
+		serving.Go(func() { p.closeVanishedConnections(ctx) })
 	}
 	for {
 		connection, err := listener.Accept()
