@@ -129,8 +129,9 @@ func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
 		return false
 	}
 	other := b.siblings.getOther(peer)
-	if len(other.follower.staging.stages) > 0 {
-		return false // Its entries may wait for a content.
+	// A link can have closed since the last tick, and the other follower's entries may wait for a content.
+	if !peer.isAdmitted || !other.isAdmitted || len(other.follower.staging.stages) > 0 {
+		return false
 	}
 	first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
 	if peer.follower.awaitedIndex >= first {

@@ -116,6 +116,25 @@ func TestBusyFollowerHasFewRoundsInEveryRole(t *testing.T) {
 	}
 }
 
+func TestLeaderProposesTheQueuedRequestOfAFollowerThatHasDied(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startSites()
+	leader, origin, _ := c.getRoles()
+	for _, each := range c.nodes {
+		each.processingDelay = 40 * time.Millisecond // The leader spaces its rounds by as much.
+	}
+	c.clock.RunFor(time.Second)
+	head := leader.Status().Head.Sequence
+	for range 4 {
+		leader.startAppend(c.newRequest())
+		c.clock.RunFor(time.Millisecond)
+	}
+	origin.startAppend(c.newRequest())
+	c.clock.RunFor(time.Millisecond)
+	origin.kill()
+	c.waitUntil("five blocks", func() bool { return leader.Status().Head.Sequence == head+5 })
+}
+
 func TestAppendBesideANodeOfThePreviousReleaseTakesTwoRoundTrips(t *testing.T) {
 	for releasedIndex := range 3 {
 		c := newCluster(t, 1)
