@@ -10,6 +10,8 @@ const (
 	maxUncommittedEntries = 8
 	// maxUncommittedFullEntries is the limit for entries of FullEntryBytes.
 	maxUncommittedFullEntries = 16
+	// maxUncommittedClosedEntries is the limit for smaller entries that cannot grow.
+	maxUncommittedClosedEntries = 64
 	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
 	maxUnsyncedBytes = 32 << 20
 
@@ -20,7 +22,11 @@ const (
 )
 
 // EntrySize describes an entry before it is encoded.
-type EntrySize struct{ RequestCount, ByteCount int }
+type EntrySize struct {
+	RequestCount, ByteCount int
+	// IsClosed reports that no further request can join the entry, so that a wait would save no round.
+	IsClosed bool
+}
 
 // AdmitEntry reports whether the leader should propose an entry now. If not,
 // Application.ProposeEntries runs again when it may.
@@ -31,6 +37,9 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 	}
 	if size.ByteCount >= FullEntryBytes {
 		return uncommittedCount < maxUncommittedFullEntries
+	}
+	if size.IsClosed {
+		return uncommittedCount < maxUncommittedClosedEntries
 	}
 	if uncommittedCount >= maxUncommittedEntries {
 		return false

@@ -285,7 +285,7 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 		}
 		eligible = p.queue[i : i+1]
 	} else if i := slices.IndexFunc(p.queue, queuedProposal.needsOwnEntry); i >= 0 {
-		eligible = p.queue[:max(i, 1)]
+		eligible, size.IsClosed = p.queue[:max(i, 1)], true
 	}
 	for _, queued := range eligible {
 		if size.ByteCount >= cluster.FullEntryBytes {
