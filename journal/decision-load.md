@@ -50,5 +50,15 @@ eighth, and the stored states and the index a sixth. A call per verdict is the l
 | `e5fe6420`, 72 s | 327; 296 | 488; 555 | 113; 260 | 0.69; 0.93 |
 | New, 144 s | 207; 212 | 334; 352 | 27; 25 | 0.58; 0.57 |
 
-`mixed-peak.json` still fails its limit of 0.35 core: the leader takes 0.43 to 0.45 and the followers 0.29. `Erase` is 1% of the leader's
-profile, and the difference is that of its 1,650 appends/s, a fifth of it for the receipts' signatures.
+## The mixed peak
+
+`mixed-peak.json` on a machine that others also loaded. It still fails its limit for the CPU time.
+
+| | Erasure p99, ms | Read p99 | Acknowledgement p99 | Visibility p99 | Busiest node, cores |
+|---|---|---|---|---|---|
+| Limit | 150 | 100 | 100 | 300 | 0.35 |
+| `e5fe6420`, one run | Over 1% never end | 106 | 139 | 454 | 0.62 |
+| `f2952ec0` | 107; 127; 119 | 64; 81; 57 | 96; 106; 93 | 263; 269; 264 | 0.42; 0.47; 0.44 |
+
+An earlier run, with the profiler on, had 151 ms for erasures and 115 for acknowledgements. Its followers took 0.29 core. `Erase` is 1% of the leader's
+profile; the difference is mostly that of its 1,650 appends/s, and a fifth of it is the receipts' signatures.
