@@ -90,6 +90,7 @@ a block. The leader then asks as before, at the price of a round trip, as it doe
 - `runtime.Gosched` does not poll the network, and a stopped timer still wakes its thread unless another is added.
 - A follower that was too slow to report was not batched, so the slowest nodes got the most packets.
 - The derived report first replaced the applied one. A leader that rebuilt its indexes then never learned that its followers were ahead.
+- **The leader panicked** when a follower's link closed while its request waited for a round. 1,500 seeds had missed it, and 2,000 found it twice.
 - A follower with a full disk stored published blocks while the entries that it had to refuse were deferred.
 
 ## What remains
@@ -98,3 +99,5 @@ a block. The leader then asks as before, at the price of a round trip, as it doe
 - The last `stat` is 1.6% of a node on VMs. It keeps a write to a [deleted log](bugs/110-deleted-own-log.md) from being acknowledged.
 - HTTP/2 takes 9% of a node there. Its write deadline and the stack of its new writer goroutine are a fifth of that.
 - The batch verification of a tick cannot yield.
+- A reference at the leader still takes a second round trip, so `leader-faults.json` has an acknowledgement p99 of 35 ms (30). Sending such records to a
+  follower would pass it, but only because that workload's client is next to all three sites at once.

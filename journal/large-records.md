@@ -31,6 +31,8 @@ record takes 7.6 s with no election, and small appends stay under 0.35 s. In sim
 A record still costs the leader 40 ms, a quarter of it in a dozen copies: the RPC library's growing buffer, protobuf, the content, the frame, the entry, Raft's clone and the log.
 **Its write and fsync are still in the ordered log**, so a disk of 125 MB/s adds 33 ms to the appends behind it. That was not measured.
 
+A staged record is an entry by itself, so at first eight of them filled the window of uncommitted entries. An entry that cannot grow now has a window of 64.
+
 The first version gave up on a follower's receipt after a timeout, and so sent the entry before its content on a slow simulated link. The follower now answers in every state.
 
 ## 20,000 appends per second

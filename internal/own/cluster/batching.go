@@ -125,7 +125,7 @@ func (n *Node) SendDeferred(nodeIndex int, message clusterwire.Message) {
 // deferEntries reports whether entries, which were just queued for peer, may wait.
 func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
 	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil ||
-		!peer.isAdmitted || b.sites.isRequired(peer) {
+		b.sites.isRequired(peer) {
 		return false
 	}
 	other := b.siblings.getOther(peer)

@@ -129,6 +129,7 @@ func TestLeaderProposesTheQueuedRequestOfAFollowerThatHasDied(t *testing.T) {
 		leader.startAppend(c.newRequest())
 		c.clock.RunFor(time.Millisecond)
 	}
+	c.clock.RunFor(20 * time.Millisecond) // The earlier rounds commit.
 	origin.startAppend(c.newRequest())
 	c.clock.RunFor(time.Millisecond)
 	origin.kill()
