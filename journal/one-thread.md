@@ -36,7 +36,7 @@ between them, so the runs are formally invalid.
 
 ## Decision
 
-One P, and a second while the process takes over 0.7 of its core. With one P, the network is polled only when no goroutine is
+One P, and a second while the process takes over 0.7 of its core, or [is overloaded](slow-node-serves.md). With one P, the network is polled only when no goroutine is
 runnable, or every 10 ms, so each step of an append would wait for a time slice behind a pack or an export. The node's own CPU share
 shows that case, and a VM that loses its time to the host never reaches it, which is where the second P costs most. A node that fills
 its core with [short calls](decision-load.md) also keeps one P.

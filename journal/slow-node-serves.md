@@ -41,6 +41,12 @@ since a node verifies every range that it forwards. Organization 150 alone on a 
 | `e5fe6420` | 8.9 | 7.1 | 2.3 |
 | Pushed heads and one thread, two runs | 3.8; 2.8 | 7.5; 9.0 | 5.9; 4.0 |
 | **Rejected:** packs only, from a processing delay of 100 ms (`experiments/slow-node-serves/packs-only.patch`) | 2.4 | 12.5 | 4.5 |
+| With one thread throughout, later in the round, three runs | 8.6; 10.6; 5.2 | 22.7; 20.1; 21.8 | 14.6; 19.3; 12.5 |
+| `e5fe6420` between those | 2.1 | 7.2 | 2.1 |
+| A second P while catching up | 6.7 | 9.4 | 6.5 |
+| **A second P while overloaded**, four runs | 11.3; 4.2; 2.8; 3.2 | 8.2; 9.1; 9.0; 10.6 | 3.6; 3.5; 4.2; 4.0 |
+
+A node got its [second P](one-thread.md) only above 70% of a core, which a starved one never has. With one P it used 86 ms of its 120 per second in a catch-up, against 106 with two.
 
 Packs alone need a third of the live path's CPU time per block in a catch-up, but not in a steady state: each fetch takes several steps of a loop that
 runs every few hundred milliseconds, and a node that waits for a stopped sibling loses its own time slice. Under overload the index now pauses in proportion to

@@ -151,7 +151,12 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	// The watcher writes to the data directory, so it ends before the lock does.
 	var watcher sync.WaitGroup
 	watcher.Go(func() { n.watchSpace(ctx) })
-	watcher.Go(func() { n.cpuLoad.Run(ctx, adjustProcs) })
+	watcher.Go(func() {
+		n.cpuLoad.Run(ctx, func() {
+			current := n.instance.Load()
+			adjustProcs(current != nil && current.Replica.IsOverloaded())
+		})
+	})
 	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger) })
 	defer watcher.Wait()
 	defer stopProbes()

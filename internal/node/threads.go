@@ -29,25 +29,26 @@ const minSinglePSwitchRate = 20_000
 // coreCount is the number of cores that the process may use.
 var coreCount = runtime.GOMAXPROCS(0)
 
-// tuneProcs sets GOMAXPROCS. The result adjusts it to the CPU time that the process has used since its last call.
-func tuneProcs() (adjust func()) {
+// tuneProcs sets GOMAXPROCS. The result adjusts it to the CPU time that the process has used since its last call. An
+// overloaded node has the second P at any share, since with a fraction of its core it never reaches sparePCPUShare.
+func tuneProcs() (adjust func(isOverloaded bool)) {
 	if coreCount > 1 {
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(coreCount + min(coreCount, maxSpareProcs))
 		}
-		return func() {}
+		return func(bool) {}
 	}
 	// The start replays logs and rebuilds indexes.
 	setProcCount(2)
 	previousAt, previousCPUTime, previousSwitchCount := time.Now(), readCPUTime(), estimateSwitchCount()
-	return func() {
+	return func(isOverloaded bool) {
 		now, cpuTime, switchCount := time.Now(), readCPUTime(), estimateSwitchCount()
 		seconds := now.Sub(previousAt).Seconds()
 		share, switchRate := (cpuTime-previousCPUTime).Seconds()/seconds, float64(switchCount-previousSwitchCount)/seconds
 		switch {
-		case share < singlePCPUShare || switchRate >= minSinglePSwitchRate:
+		case share < singlePCPUShare && !isOverloaded || switchRate >= minSinglePSwitchRate:
 			setProcCount(1)
-		case share > sparePCPUShare:
+		case share > sparePCPUShare || isOverloaded:
 			setProcCount(2)
 		}
 		previousAt, previousCPUTime, previousSwitchCount = now, cpuTime, switchCount
