@@ -53,3 +53,5 @@ wake-ups, 2 ms has three quarters of that gain; it was not measured on VMs.
 - That timer lateness or the scheduler's latency could select the second P. A stolen core shows both.
 - The first runs with slack showed no effect at all, because the nodes inherited the benchmark's slack and took it for an operator's.
   They are counted under one P and two Ps above.
+- That AIO costs nothing at the exit. A killed node now closes its sockets after 100 ms instead of 10, probably because the kernel first tears down the
+  contexts, and the failover after a kill takes 190 ms instead of 95.

@@ -34,6 +34,10 @@ publish interval alone was 280 ms. A setting does not solve that, since a member
   proportionally less idle time for the same wait, so the reserve now grows with the square root of the cores.
 - `now.Sub(zero) + interval` overflowed, and a link that opened under load never got a frame. An unrelated test of a dishonest peer
   found it.
+- **With 3,000 members the speed never rose.** The simulated creators had kept the phases of their first, short interval, and published in
+  bursts; they now spread anew when the interval grows. Real creators that all start together can do the same, and are not yet spread. Then short
+  ticks took the spare time, where they gain 15 ms and the ranges 600. But with ticks of 20 ms, each took over 8 ms, which counts as strain, and the
+  speed fell back. Ticks of 10 ms gave a p99 of 358 ms instead of 944, in one run each on a shared machine.
 
 ## Figures
 

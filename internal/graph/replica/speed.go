@@ -24,6 +24,10 @@ const (
 	// what a range costs there.
 	maxRangeRateGrowth = 2
 
+	// maxTicksPerPublication leaves the spare time of a large mesh to its ranges, which then gain far more than ticks.
+	// It holds up to half of the base interval. A longer tick at a high rate of ranges would count as a processing delay.
+	maxTicksPerPublication = 16
+
 	speedInterval = 500 * time.Millisecond
 	// The speed rises while the machine has CPU time to spare, and the loop is less busy than this.
 	targetLoopShare = 0.45
@@ -57,7 +61,9 @@ func (s *speedControl) update(isStrained bool, now time.Time) {
 		s.speed *= 1 + (1-load)/2
 	}
 	s.speed = min(max(s.speed, 1), maxSpeed)
-	rate := min(s.speed*baseRangeRate, maxRangeRateGrowth*float64(s.rangeCount)/elapsed.Seconds())
+	// The carried rate varies widely between two measurements where the publish interval is as long as they are.
+	provenRate := max(maxRangeRateGrowth*float64(s.rangeCount)/elapsed.Seconds(), float64(s.rangeRate)-rangeRateStep)
+	rate := min(s.speed*baseRangeRate, provenRate)
 	s.rangeRate = max(uint64(rate)/rangeRateStep*rangeRateStep, baseRangeRate)
 	s.measuredAt, s.work, s.rangeCount = now, 0, 0
 }
@@ -91,7 +97,8 @@ func (p *pacing) followNeighbors(links []*connection) {
 }
 
 func (p *pacing) getOwnInterval() time.Duration {
-	interval := time.Duration(float64(p.baseInterval) / p.speed.speed)
+	usefulInterval := min(time.Duration(p.publishInterval.Load())/maxTicksPerPublication, p.baseInterval/2)
+	interval := max(time.Duration(float64(p.baseInterval)/p.speed.speed), usefulInterval)
 	return min(max(interval.Round(time.Millisecond), time.Millisecond), p.baseInterval)
 }
 

@@ -19,8 +19,6 @@ import (
 const (
 	// tipCount is the number of tips that a node adds per publication.
 	tipCount = 2
-	// maxPhase spreads the creators' first publications, and so their later ones.
-	maxPhase = 80 * time.Millisecond
 	// maxHubLag makes a run invalid: with more, the visibility times would measure this tool.
 	maxHubLag = time.Second
 )
@@ -80,10 +78,12 @@ func (c *creator) run(ctx context.Context) {
 		}
 	}
 	var appends []scheduledAppend
+	// The creators' phases are spread over spreadInterval. In a much longer interval, they would publish in bursts.
+	var spreadInterval time.Duration
 	for at := time.Duration(0); at < t.Workload.Duration.Duration() || c.simulation.isDeciding.Load(); {
 		interval := c.simulation.getPublishInterval()
-		if at == 0 {
-			interval = 1 + time.Duration(c.random.Int64N(int64(maxPhase)))
+		if interval > spreadInterval+spreadInterval/4 {
+			spreadInterval, interval = interval, 1+time.Duration(c.random.Int64N(int64(interval)))
 		}
 		if at += interval; !t.Clock.SleepUntil(ctx, at) {
 			return
