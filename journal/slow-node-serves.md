@@ -45,9 +45,12 @@ since a node verifies every range that it forwards. Organization 150 alone on a 
 | `e5fe6420` between those | 2.1 | 7.2 | 2.1 |
 | A second P while catching up | 6.7 | 9.4 | 6.5 |
 | **A second P while overloaded**, four runs | 11.3; 4.2; 2.8; 3.2 | 8.2; 9.1; 9.0; 10.6 | 3.6; 3.5; 4.2; 4.0 |
+| **Rejected:** also packs once two links are 700 ms unread (`suspend-by-queue.patch`), two runs | 4.7; 4.4 | 8.8; 8.3 | 4.4; 3.2 |
 
 A node got its [second P](one-thread.md) only above 70% of a core, which a starved one never has. With one P it used 86 ms of its 120 per second in a catch-up, against 106 with two.
 
 Packs alone need a third of the live path's CPU time per block in a catch-up, but not in a steady state: each fetch takes several steps of a loop that
 runs every few hundred milliseconds, and a node that waits for a stopped sibling loses its own time slice. Under overload the index now pauses in proportion to
 the wall time of its last step, so that its share falls with the node's.
+
+The workload's two limits of visibility are still missed here, while `e5fe6420` met both in one run of two. Why it is faster after the catch-up is not established.
