@@ -50,7 +50,8 @@ runnable. Alternating runs on the shared machine, at a load average of 45 to 55:
 2,656, 285 and 172. The first pair did not keep up with the rate. It was not repeated on the quiet VM.
 
 Receipts take 37% of the leader. Each is a signature on its own block, which programs verify, so one per batch is a choice of the caller: `omit_signature`, which
-`lace import` uses. The benchmark does not, and the gain was not timed.
+`lace import` uses. The benchmark does not. An import of 300,000 records of 250 bytes into one-core nodes took 15.6, 13.6 and 14.1 s with every signature, and
+**8.7, 7.9 and 8.5 s** with one per batch (alternating, tmpfs).
 
 ### The key table ends this rate within minutes
 
