@@ -57,7 +57,7 @@ thread they wake no other. The publication adds a timer, a worker and the replic
 | No commit index beyond the awaited entry | 5.3 → 3.9 frames per append at two followers in turn (simulated) |
 | With that, an entry shares the packet of a short fsync | Segments 7.1 → 5.7, fsyncs 2.5 → 2.2, a client at each node, tmpfs. p50 + 0.25 ms |
 | The client holds nothing below 500 records/s, nor for distance | At 270/s the hold had merged a sixth of the records, for 0.8 ms on average and 2.5 ms at p90 |
-| A busy node gets few rounds in every role | At most 60 fsyncs/s under 1,000 appends/s (simulated). **Not measured on VMs** |
+| A busy node gets few rounds in every role | At most 60 fsyncs/s under 1,000 appends/s (simulated). A follower throttled to 0.25 kept its 50 ticks/s with and without, so three local pairs show nothing. **Not measured on VMs** |
 
 `latency-20.json` at half its length, on a quiet 32-core VM, alternating:
 
