@@ -21,7 +21,8 @@ heads. The leader then proposes `ItemArchive{previous, next}`, a compare-and-swa
 
 **Floor** (`graph/blockstore/floor*.go`). A node's floor is the end of one archive segment whose whole past it holds. Its log, for every
 reader, is *the archive up to the floor, followed by the local log less the blocks below the floor*. Both parts are in causal order. Local
-segments that lie wholly below the floor are deleted. `View` keeps its interface, so feeds, witnesses, catch-up, fork proofs and the indexes
+segments that lie wholly below the floor are deleted. Before its floor passes a segment, each node reads it back and checks its hashes
+([750](bugs/750-floor-passes-lost-objects.md)). `View` keeps its interface, so feeds, witnesses, catch-up, fork proofs and the indexes
 needed about ten changed lines between them.
 
 - A group below the floor has a position with segment number 0, which was unused. Its offset is serial * 64 + group.
@@ -97,7 +98,8 @@ A lookup without any cache takes 0.39 ms of CPU. Nothing ran on Amazon, on separ
 - A restore can bring back an older checkpoint than the floor's, and continue it differently. A floor therefore has its own checkpoint,
   and moves to another archive only once that includes it.
 - A restore can drop blocks that the archive has. No leader could then continue it. After 30 minutes the leader continues the last segment
-  whose heads it holds. The same rule writes a lost bucket again.
+  whose heads it holds. The same rule writes a lost bucket again. The cache can hide that loss from a running leader, so it also continues
+  before any segment above its floor whose metadata the scrub has found lost for 30 minutes.
 - A restore removes own blocks that no peer has pointed to, but cannot remove those below the floor. That takes a whole window of blocks
   without any peer's tip, and then two restores. So a nearly full disk keeps 1 GiB.
 - An archived range can start on the local main branch and end on a local fork, and no signature need exist at the fork point.

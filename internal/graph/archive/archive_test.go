@@ -302,6 +302,7 @@ func BenchmarkSegment(b *testing.B) {
 			}
 			measure("write", write)
 			measure("verify", func() { must(0, a.Verify(segment.Checkpoint)) })
+			measure("read back", func() { must(0, a.Open().NewReader(segment.Checkpoint).ReadBack(1)) })
 			b.Run("uncached lookup", func(b *testing.B) {
 				for b.Loop() {
 					must(a.Open().NewReader(segment.Checkpoint).ReadHash(state.Chains[7], archive.MainBranch, 100))

@@ -101,6 +101,21 @@ func (r Reader) listMetadata(serial uint32) ([]Reference, error) {
 	return append(path, located.part, manifest.chainsPart), nil
 }
 
+// ReadBack reads a segment past the cache, and checks the hashes of its tiles and of one copy of its metadata.
+func (r Reader) ReadBack(serial uint32) error {
+	parts, err := r.listMetadata(serial)
+	if err == nil {
+		err = r.archive.runEach(len(parts), func(index int) error {
+			_, err := r.archive.readMetadata(parts[index])
+			return err
+		})
+	}
+	for index, hasMore := 0, err == nil; hasMore; index++ {
+		hasMore, err = r.ScrubStripe(serial, index)
+	}
+	return err
+}
+
 // ScrubMetadata reads both copies of a segment's metadata, and replaces a damaged one by the other. It reports whether
 // it has.
 func (r Reader) ScrubMetadata(serial uint32) (isRepaired bool, _ error) {

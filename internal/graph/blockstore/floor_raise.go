@@ -9,9 +9,9 @@ import (
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
-// RaiseFloor deletes the oldest local segment, if checkpoint's archive holds its blocks and the local files exceed
-// about windowBytes. It also follows a repair of the archive. It reports whether it has done either. checkpoint must
-// be committed. Calls must not overlap.
+// RaiseFloor deletes the oldest local segment, if it can read its blocks back from checkpoint's archive and the local
+// files exceed about windowBytes. It also follows a repair of the archive. It reports whether it has done either.
+// checkpoint must be committed. Calls must not overlap.
 func (s *Store) RaiseFloor(checkpoint archive.Checkpoint, windowBytes int64) (hasChanged bool, err error) {
 	if err := cmp.Or(s.Err(), s.removeDeletedFiles()); err != nil || checkpoint.SegmentCount == 0 {
 		return false, err
@@ -19,11 +19,14 @@ func (s *Store) RaiseFloor(checkpoint archive.Checkpoint, windowBytes int64) (ha
 	current := s.files.floor.Load()
 	search := floorSearch{store: s, reader: s.archive.NewReader(checkpoint), current: current}
 	var next *floor
-	if first := current.getFirstSegment(); s.isOutsideWindow(first, windowBytes) {
+	if first := current.getFirstSegment(); s.isOutsideWindow(first, windowBytes) && !s.isBackingUp() {
 		next, err = search.findFloorAbove(first)
 	}
-	if next == nil && err == nil && current != nil && current.reader.RewriteCount != checkpoint.RewriteCount {
-		if next, err = search.findFloor(nil); next != nil {
+	// Damage above the floor must not delay a repair below it.
+	if next == nil && current != nil && current.reader.RewriteCount != checkpoint.RewriteCount {
+		repaired, repairErr := search.findFloor(nil)
+		if err = cmp.Or(err, repairErr); repaired != nil {
+			next, err = repaired, nil
 			next.firstSegment, next.base = current.firstSegment, current.base
 		}
 	}
@@ -34,6 +37,12 @@ func (s *Store) RaiseFloor(checkpoint archive.Checkpoint, windowBytes int64) (ha
 		return false, err
 	}
 	return hasChanged, s.removeDeletedFiles()
+}
+
+func (s *Store) isBackingUp() bool {
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	return s.backupCount > 0
 }
 
 // isOutsideWindow reports whether the files from a sealed segment on leave no room for two more segments in
@@ -77,8 +86,24 @@ func (x *floorSearch) findFloorAbove(first uint32) (*floor, error) {
 	if err != nil || loadedThrough < first {
 		return nil, err
 	}
+	if err := x.readBack(next.state.Serial); err != nil {
+		return nil, err
+	}
 	next.firstSegment, next.base = first+1, g.appendCheckpoint(nil)
 	return next, nil
+}
+
+// readBack reads the segments after the current floor, up to lastSerial. The store can have lost them since their
+// verification, which is a whole window ago, and the local log can be the last copy.
+func (x *floorSearch) readBack(lastSerial uint32) (err error) {
+	serial := uint32(1)
+	if x.current != nil {
+		serial = x.current.state.Serial + 1
+	}
+	for ; serial <= lastSerial && err == nil; serial++ {
+		err = x.reader.ReadBack(serial)
+	}
+	return err
 }
 
 // findFloor returns a floor that includes spans, without its firstSegment and base. It returns nil if the archive has

@@ -42,6 +42,8 @@ type suspect struct {
 	failureCount int
 	err          error
 	notBefore    time.Time
+	// metadataLostAt is since when each scrub has found both copies of a part damaged, or zero.
+	metadataLostAt time.Time
 }
 
 func (s *archiveScrubber) runHeartbeat() {
@@ -108,12 +110,40 @@ func (s *archiveScrubber) startScrub() {
 		}
 		return separateDamage(err, &damage)
 	}, func() {
-		if damage != nil {
+		if s.recordMetadataLoss(scrubbed.serial, damage != nil); damage != nil {
 			s.recordResult(scrubbed.serial, fmt.Errorf("both copies of its metadata are lost: %w", damage))
 		} else {
 			s.scrubStripe(reader, scrubbed, 0)
 		}
 	})
+}
+
+func (s *archiveScrubber) recordMetadataLoss(serial uint32, isLost bool) {
+	switch index := s.findSuspect(serial); {
+	case index < 0:
+	case !isLost:
+		s.suspects[index].metadataLostAt = time.Time{}
+	case s.suspects[index].metadataLostAt.IsZero():
+		s.suspects[index].metadataLostAt = s.Loop.Now()
+	}
+}
+
+// takeLostSerial returns the first segment above the floor whose metadata has been lost for rewindDelay, or 0. Such a
+// segment stops every floor, and has no repair but to be written again with all later ones.
+func (s *archiveScrubber) takeLostSerial() (serial uint32) {
+	_, floorSerial := s.Store.GetFloor()
+	for _, next := range s.suspects {
+		if next.serial > floorSerial && (serial == 0 || next.serial < serial) && !next.metadataLostAt.IsZero() &&
+			s.Loop.Now().Sub(next.metadataLostAt) > rewindDelay {
+			serial = next.serial
+		}
+	}
+	for index := range s.suspects {
+		if serial > 0 && s.suspects[index].serial >= serial {
+			s.suspects[index].metadataLostAt = time.Time{}
+		}
+	}
+	return serial
 }
 
 // separateDamage moves an error that reports damage to damage, and returns any other.

@@ -70,10 +70,15 @@ func (u *uploader) advance() {
 	case u.Loop.Now().Before(u.notBefore):
 	case next == nil && u.scrubber.filled != nil:
 		u.buildRepair()
-	case next == nil && u.writer == nil:
-		u.startWriter()
 	case next == nil:
-		u.advanceWriter()
+		if lostSerial := u.scrubber.takeLostSerial(); lostSerial > 0 {
+			u.Logger.Warn("the archive is written again", "from_segment", lostSerial, "cause", "its metadata is lost")
+			u.startWriter(lostSerial)
+		} else if u.writer == nil {
+			u.startWriter(u.base.SegmentCount + 1)
+		} else {
+			u.advanceWriter()
+		}
 	case next.isRefused: // No object is ever overwritten, since another sibling may have verified it.
 		u.refusal = fmt.Errorf(
 			"a sibling cannot read %s back; all three nodes need the same store",
@@ -107,9 +112,11 @@ func (u *uploader) deleteAbandoned() {
 	}
 }
 
-func (u *uploader) startWriter() {
+// startWriter replaces the writer by one of the segment at serial, which drops any later segments.
+func (u *uploader) startWriter(serial uint32) {
+	u.writer = nil
 	base, settings, now := u.base, u.Registry.State().Roster.Settings(), u.Loop.Now()
-	upload := archive.Upload{Serial: base.SegmentCount + 1, ID: u.drawUploadID()}
+	upload := archive.Upload{Serial: serial, ID: u.drawUploadID()}
 	if u.blockedSince.IsZero() || u.IsCatchingUp() {
 		u.blockedSince = now
 	}

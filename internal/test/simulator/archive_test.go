@@ -154,6 +154,45 @@ func TestLostArchiveIsWrittenAgainWhileTheBlocksAreLocal(t *testing.T) {
 	}
 }
 
+// The member has no peer, so the local logs are the last copies of its blocks.
+func TestObjectsThatAreLostInsideTheWindowLoseNoBlock(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		infix, suffix  string
+		repairDuration time.Duration
+	}{
+		"all tiles":        {"", ".tiles", 2 * time.Minute},
+		"a middle segment": {"/00000002-", "", 32 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, Config{OrganizationCount: 1, HasArchives: true, SegmentBytes: 4 << 10, WindowBytes: 96 << 10})
+			o := s.Organizations[0]
+			stopLoad := o.StartLoad(Load{BatchesPerSecond: 10, MaxBatchSize: 1})
+			s.Clock.RunUntil(time.Minute, func() bool { return o.Nodes[0].Core().Replica.Status().Archive.SegmentCount > 2 })
+			if count := o.Nodes[0].CountFloorSegments(); count > 0 {
+				t.Fatalf("%d segments are below the floor before the loss, expected 0", count)
+			}
+			for _, object := range o.objects.ListAll() {
+				if strings.Contains(object, scenario.infix) && strings.HasSuffix(object, scenario.suffix) {
+					o.objects.Lose(object)
+				}
+			}
+			s.Clock.RunFor(time.Minute)
+			stopLoad()
+			s.Clock.RunFor(scenario.repairDuration)
+			for _, node := range o.Nodes {
+				if node.CountFloorSegments() < 4 || node.getArchiveProblem() != "" {
+					t.Errorf("%v has %d segments below its floor and the problem %q, expected at least 4 and none",
+						node, node.CountFloorSegments(), node.getArchiveProblem())
+				}
+			}
+			o.restartWithoutCaches()
+			s.CheckFinalState()
+		})
+	}
+}
+
 func TestNothingIsArchivedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
 	s := startScenario(
