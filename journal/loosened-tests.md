@@ -18,6 +18,50 @@ holders of a reference, the recorded traces, and restores beside a stopped or la
 | lacebench `TestSimulatedMembersCreateAndRelay` | A valid run | The simulated members may be behind their schedule | That timed the machine. Its limits and checks are unchanged |
 | The race step of CI | All seeds and offsets | `-short` | `go test ./...` keeps them all |
 
+## Since the fourth release
+
+A model that had written none of the changes read every test, workload and checker rule that differs from `e5fe6420`. No workload file
+and no limit of a workload has changed. These were restored:
+
+- The simulator had begun to accept a signing alarm at any restored log that is longer than the published chain, and `ErrTruncating` on any healthy disk.
+  The first now needs the loss of two disks, and the second a restore that may diverge.
+- Messages between siblings were truncated only in version 5, which lacks four fields of version 4. Both are now.
+- `TestOldDiskWithoutDataStopsNoSiblingAfterARestore` was enabled as the proof of a fix, but its seed no longer has a restore. The sequencer's
+  `TestDiskWithoutDataFromBeforeARestoreStopsNoSibling` replaces it with that scenario.
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| simulator `TestEmptyNodeRecoversBesideADiskFromBeforeARestore`, `TestRecordSurvivesTheLossOfTwoDisks`, `TestOnlyCompleteLogStartsBesideAPartialCopyAndAnEmptyNode`, one case each of `TestDiscardedBlocksStayWithheldBesideASecondFault` and the sequencer's `TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords` | The organization recovers by itself | After `lace recover`; the first is now `TestOneCommandRecoversBesideAnEmptyAndAnOldDisk` | Two lost disks wait for the operator by design. The expected failures `joint_restart_beside_old_and_empty_disks.py` and `old_and_empty_disks_stop_running_node.py` were deleted for that reason, and not because the nodes continue |
+| The simulator's first start | Ends without an operator | The simulated operator runs `lace recover` if a node asks for it before any has been ready, and then overrides `peers` | An override at the first start, followed by one disk fault, leaves a sole survivor. The rule does not check that there was an override, so it would hide a needless wait at a first start. Scenarios of the sequencer cover the plain first start |
+| The simulator's closed links | No honest node closes one for a reason of its own | `ErrAbdicated`, `ErrSkipping` and the requests for a restart pass | Each is deliberate. No check bounds the number of abdications in a seed |
+| The simulator's restores | Each is from a backup | A third of those that can be are the loss of two disks | They share one fault |
+| Seed 742568, `TestNodeRepairsASegmentThatArrivingBlocksPointInto` | Damages a segment | Has no such fault, and so is one more seed | A seed's course changes with the code. Seed 5002088 still has its override and rollback, but nothing asserts their order. Both need scenarios |
+| simulator `TestRetiredKeyCannotSignTheNextBlock` | The thief keeps sending while the victim appends | It stops a second before | The forgery and the victim's next block are a proof (bug 46), so the test was wrong: `e5fe6420` fails 4 of 100 seeds. The assertion on exposure is unchanged |
+| simulator `TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock` and its neighbor | The process keeps no link and raises an alarm, for good | It discards its data, and counts as a node that has lost data from its resumption | It now rejoins. The checker still fails at a discarded block |
+| simulator `TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory` | Asserts that the fault precedes the first history | No such assertion | The cluster ID now precedes the first leader, so that moment no longer exists |
+| sequencer `TestEveryLeaderOfAFirstStartWaitsForAllThreeLogsInTheNewHistory`, cluster `TestOnlyLogsThatLagInItsBootstrapDoNotOutvoteALog` | Rules of histories | Deleted | The rules are gone. `cluster_id_test.go` has those of the cluster ID |
+| sequencer `TestSlowLeaderYieldsToTheFastestSibling` | A leader with a delay of 5 ms yields within 500 appends | After 50 to 65 s; at 15 ms as before | On VMs, most transfers under the earlier rule left a healthy machine. The test of circling leadership went from 25 changes to 8 |
+| sequencer `TestRoundsGetFewerAsTheLeaderGetsBusier` | 200 rounds/s at a delay of 5 ms | 400, and 100 at 10 ms | The spacing of rounds has changed |
+| apiserver `TestFrontierWatchSendsNoSharedHeadWithoutASecondHolder` | The server distrusts an advertised head | Deleted | The server now gets only heads that a sibling has pushed as durable. The replica's `TestSharedHeadsEndAtTheLastBlockThatASiblingHolds` checks those |
+| decisions `TestAnsweredRecordWithoutATagIsErasableOnceClosed` | A record without terms needs no graph | An undisclosed one needs none, in `TestWorkOfAnErasureIsIndependentOfOtherMembers` | [Disclosure marks](disclosure-marks.md) decide that now |
+| importer's interrupted import | Exactly one window is in flight at the failure | Between one record and one window | The import keeps one batch in flight. The repeated import is checked as before |
+| `lacecheck`'s error codes | `failed_precondition` only for an own answered record | Also for a party's copy of an open proposal | A documented change of `Erase` |
+| The upgrade test under load | Stops all nodes of every earlier release | Not for `e5fe6420` | `TestRollingUpgradeKeepsEveryPromise` has it, but only with `-rolling-upgrade`, which `.ci/run` passes |
+
+### The benchmark's simulated members
+
+They now publish at the rate, and relay at the tick, that the real nodes name, and their hub reports a CPU load of 0. That models a network in which
+**every** member has as much spare CPU time as the few real ones. In a real mesh the slowest of all nodes sets the rate of ranges, and each relay ticks as
+its own slowest node does. So it favors the product:
+
+- Of the gain of `members-1000.json` from 412 to 190 ms, calculated, up to 200 ms come from a shorter publication interval and 7.5 ms per simulated hop from
+  shorter ticks. One busy node, or one of protocol version 4, takes the first away from everyone.
+- The simulated members never pay for the higher rate, since they share one store.
+- A comparison with `e5fe6420` is fair only as a best case. Runs with real members only, such as `latency-20.json` and those on VMs, are unaffected.
+
+The other changes do not favor it. Creators now add tips in every 100 ms with a block, which is more than before, and their first publications lie within 80 ms instead of one interval.
+Separately, `lacebench` gives unpinned nodes `GOMAXPROCS=1` instead of 2 once they outnumber the cores, which selects the one-thread mode.
+
 ## Tests that passed without their fix
 
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have

@@ -95,6 +95,20 @@ func TestEveryFieldSurvivesEncodingAndEveryTruncationFails(t *testing.T) {
 	}
 }
 
+func TestEveryTruncationFailsInThePreviousVersion(t *testing.T) {
+	for _, sample := range createSamples() {
+		encoding := Append(nil, protocol.Previous, sample)
+		if _, rest, err := Decode(encoding, protocol.Previous); len(encoding) > 0 && (err != nil || len(rest) > 0) {
+			t.Errorf("%T decodes with rest %x and error %v", sample, rest, err)
+		}
+		for length := range encoding {
+			if _, _, err := Decode(encoding[:length], protocol.Previous); err == nil {
+				t.Errorf("%d of the %d bytes of %T decode", length, len(encoding), sample)
+			}
+		}
+	}
+}
+
 func TestMessagesContinueAcrossFrames(t *testing.T) {
 	for size := network.MaxFrameBytes - 12; size < network.MaxFrameBytes+4; size++ {
 		expected := []Message{&Proposal{Term: 1, Data: bytes.Repeat([]byte{7}, size)}, &BarrierQuery{Round: 2}}

@@ -320,3 +320,24 @@ func TestDiskWithoutDataFromAnEarlierBootstrapStopsNoSibling(t *testing.T) {
 		c.checkAcknowledged()
 	}
 }
+
+func TestDiskWithoutDataFromBeforeARestoreStopsNoSibling(t *testing.T) {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount[uint64](12) {
+		c := startCluster(t, seed)
+		stale, restarted, running := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+		snapshot := stale.disk.TakeSnapshot()
+		c.startRestored(running.takeBackup())
+		c.waitUntilReady()
+		stale.kill()
+		if isJointRestart := seed%2 == 0; isJointRestart {
+			restarted.kill()
+		}
+		stale.disk.Restore(snapshot)
+		c.startAll()
+		c.waitUntilReady()
+		restarted.appendRecords(1)
+		running.appendRecords(1)
+		c.checkAcknowledged()
+	}
+}

@@ -256,9 +256,9 @@ func (o *Organization) handleDivergence() {
 	}
 	s := o.simulation
 	isContradicting := func(node *Node) bool {
-		// The checker cannot compare a head beyond the published chain.
+		// The checker cannot compare a survivor's head beyond the published chain.
 		head := node.Core().Sequencer.Status().Head
-		return s.checker.IsContradicting(head) || head.Sequence > o.restoredSequence && o.isRestoring
+		return s.checker.IsContradicting(head) || head.Sequence > o.restoredSequence && o.isRestoring && o.hasLostTwoDisks
 	}
 	if !slices.ContainsFunc(running, isContradicting) {
 		s.failf("%v has raised an alarm although its log agrees with its chain\n%s", o, s.describeNodes())

@@ -283,7 +283,7 @@ func (n *Node) reopenLater(cause error) {
 		n.skipCount++
 	} else if errors.Is(cause, cluster.ErrDiscarded) {
 		n.recordDiscard()
-	} else if !n.mayFail && !errors.Is(cause, cluster.ErrTruncating) {
+	} else if !n.mayFail && (!errors.Is(cause, cluster.ErrTruncating) || !n.organization.mayDiverge) {
 		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
 	}
 	n.simulation.Clock.Schedule(reopenDelay, func() {

@@ -91,8 +91,3 @@ func TestRecordsSurviveARollbackAfterAnOverrideAtTheFirstStart(t *testing.T) {
 	t.Parallel()
 	RunSeed(t, 5002088, getLog())
 }
-
-// Seed 7101126 restores an organization that has no block, and later returns a disk from before that restore.
-func TestOldDiskWithoutDataStopsNoSiblingAfterARestore(t *testing.T) {
-	RunSeed(t, 7101126, getLog())
-}
