@@ -19,9 +19,9 @@ At 750 decisions/s the one node that took all calls fell behind with the graph, 
 
 [One thread](one-thread.md) gives a node a second P above 0.7 of its core, which it takes as a sign of long jobs. Decisions reach that share
 with 45,000 to 70,000 short runs per second, against at most 12,000 in `mixed-peak.json`. The second P then only adds wake-ups, and it turns
-off the yields of the stored states, whose steps take half of the core for 0.3 s at a time. `decision-pair.json` on a 32-core sandbox, alternately:
+off the yields of the stored states, whose steps take half of the core for 0.3 s at a time. `decision-pair.json` on a 32-core VM, alternately:
 
-| Variant | Visibility p99, ms | Of the two organizations' blocks | Busiest node, cores | Seconds that the sandbox waited for its host |
+| Variant | Visibility p99, ms | Of the two organizations' blocks | Busiest node, cores | Seconds that the VM waited for its host |
 |---|---|---|---|---|
 | `00ebf2ff`, before these changes | The decisions never complete | | | |
 | All but the last change | 960; 664; 386 | 1,117; 825; 467 | 0.91; 0.93; 0.92 | 39; 106; 21 |
