@@ -286,3 +286,28 @@ func TestFrontierBarrierCostsOnlyTheChangedHeads(t *testing.T) {
 		t.Errorf("the siblings have sent %d heads, expected %d", headCount, expected)
 	}
 }
+
+func TestHeadsPushedBeforeAChangeOfTheAdmissionNeedAQuery(t *testing.T) {
+	for _, hasChanged := range []bool{false, true} {
+		m := newMesh(t, 3, 1)
+		holder, sibling := m.getNode(0, 0), m.getNode(0, 1)
+		m.isolate(0)
+		holder.SetIngestPaused(true)
+		m.getNode(0, 2).SetIngestPaused(true)
+		signed := m.chains[1].Extend(1)
+		m.storeAlone(sibling, signed)
+		m.RunFor(100 * time.Millisecond)
+		sibling.loop.SetPaused(true)
+		if hasChanged {
+			holder.SetExcludedSiblings(1<<sibling.peer.NodeIndex, [network.NodeCount]uint64{})
+			holder.SetExcludedSiblings(0, [network.NodeCount]uint64{})
+		}
+		m.storeAlone(holder, signed)
+		if isShown := m.tryShow(holder, signed.LastID()); isShown == hasChanged {
+			t.Errorf("with a changed admission %t, the earlier push confirms the block: %t", hasChanged, isShown)
+		}
+		if sibling.loop.SetPaused(false); !m.tryShow(holder, signed.LastID()) {
+			t.Error("the sibling's answer does not confirm the block")
+		}
+	}
+}
