@@ -443,3 +443,42 @@ witness, proof or revocation which a process of the same organization had return
 supported during it. Only a silent watch keeps the 3 s. The tests' two traces, from before the [read barriers](read-barriers.md), had
 81 such answers and a refused valid commit, so both were recorded again (seeds 6 and 5). No answer was removed from the new ones, apart
 from the kinds of call that the fork trace omits.
+
+## Sites, the archive, large records and one core
+
+A model that wrote none of protocol version 5 extended the check to that release's promises, on four shared cores.
+
+| Promise | How the record has it |
+|---|---|
+| The loss of a site loses nothing | `lose-site` cuts the lone node off under load, and then destroys the other two |
+| The archive changes no answer | `--archive` keeps 1 MiB local, so floors rise every few seconds under all other faults |
+| The continuous backup is as recent as its status says | `archive-restore` |
+| Staged contents are durable, and erased everywhere | `large-records`. A payload repeats its first 32 bytes, so the scan finds any part |
+| An answered record, and a party's copy, cannot be erased | A client tries both as soon as any node exposes the answer |
+| Shared pages and cursor suffixes | Two watches per organization. All earlier ones asked for attestations, which bypass the shared feed |
+
+One program with three planted bugs (no wait for the lone node, disclosure marks ignored, suffixes ignored) violated `durability`,
+`decisions` and `cursors` in one run of `lose-site`.
+
+| Seed | Options | Faults | Events | Records | Violations |
+|---|---|---|---|---|---|
+| 702 | `--archive --one-core`, all faults | 61 | 1,132,243 | 98,597 | [701](bugs/701-export-omits-verdict-as-floor-rises.md), [702](bugs/702-returning-caller-silent-at-stale-node.md), and one of the new client, which registered a secret late |
+| 703 | `--archive`, restores, sites, large records | 6 | 131,025 | 9,963 | None |
+| 704 | `upgrade` from the fourth release, and faults on the mixed network | 20 | 322,174 | 26,037 | None |
+| 706 | `--archive --rate 200`, lost disks and archives | 20 | 848,233 | 119,809 | None |
+| 708 | All faults | 59 | 1,198,539 | 65,546 | None |
+
+The check shares no code with the Go client. So a throwaway program ran that client's hedged and large appends, erasures and five
+resumed watches beside pauses, kills, wipes and cut or slow links: plain, with strict sites, and with nodes of both releases. Its
+172,000 receipts had no second block, wrong content or gap. 0.05% of them said `duplicate` for a first call.
+
+Reading the code and trying it as an operator found [700](bugs/700-abandon-erases-own-open-proposal.md), a continuous backup whose
+lost object no command noticed, and a racy order in the manual's replacement of its key. These attempts found nothing: `lace recover`
+with a stopped, cut-off or paired survivor, with kills right after it, and with volumes that return before or after it; three restores in
+a row beside an archive; each release's command line against the other's nodes; a new backup restored by the fourth release; an fsync
+that hangs or fails under Linux AIO; and each call that releases a terms salt.
+
+Two lessons:
+
+- `strace` cannot stall the fsync of a one-core node, which makes no such system call. A FUSE volume can.
+- No fault here loses objects that are still inside the local window. `archive-corrupt` damages one, which peers repair.
