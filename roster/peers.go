@@ -10,6 +10,9 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
+// minDegree keeps a member linked during the outage of one peer.
+const minDegree = 2
+
 // Peer is an organization to keep a link with.
 type Peer struct {
 	Member block.MemberID
@@ -21,26 +24,39 @@ type Peer struct {
 // member derives alike from the roster and the degree. The mesh is symmetric and
 // connected, excludes revoked members, and spreads each member's links over its
 // nodes. A degree below 2 counts as 2. A change of membership moves few links.
+// It ignores endpoints; nodes use SelectLinkablePeers.
 func (r *Roster) SelectPeers(self block.MemberID, degree int) []Peer {
 	cache := r.topologies
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.peers == nil || cache.degree != degree {
-		cache.degree, cache.peers = degree, buildTopology(r.networkID, selectActive(r.members), degree)
-	}
-	return slices.Clone(cache.peers[self])
+	return slices.Clone(cache.getTopology(r, degree)[self])
 }
+
+// topology maps each member to its peers, sorted by ID.
+type topology map[block.MemberID][]Peer
 
 // topologyCache holds the mesh for the last degree requested.
 type topologyCache struct {
 	mutex  sync.Mutex
 	degree int
-	peers  map[block.MemberID][]Peer
+	peers  topology
+	// linkablePeers, unless it is nil, is peers adapted to outboundOnlyIDs.
+	linkablePeers   topology
+	outboundOnlyIDs []block.MemberID
+}
+
+// getTopology requires c.mutex.
+func (c *topologyCache) getTopology(r *Roster, degree int) topology {
+	if c.peers == nil || c.degree != degree {
+		c.degree, c.peers, c.linkablePeers = degree, buildTopology(r.networkID, selectActive(r.members), degree), nil
+	}
+	return c.peers
 }
 
 type vertex struct {
-	id   block.MemberID
-	rank uint64
+	id             block.MemberID
+	rank           uint64
+	isOutboundOnly bool
 	// links maps each neighbor to the primary node index.
 	links map[*vertex]int
 	loads [EndpointCount]int
@@ -96,15 +112,10 @@ func (e edge) unlink() {
 
 // buildTopology starts from a ring, which guarantees connectivity, and adds
 // edges greedily by priority. It takes O(n² log n) time for n members.
-func buildTopology(networkID block.Hash, members []*Member, degree int) map[block.MemberID][]Peer {
-	degree = min(max(degree, 2), len(members)-1)
-	maxLoad := (degree + EndpointCount - 1) / EndpointCount
-	vertices := make([]*vertex, len(members))
-	for i, member := range members {
-		digest := sha256.Sum256(slices.Concat([]byte(peerDomain), networkID[:], member.ID[:]))
-		vertices[i] = &vertex{id: member.ID, rank: binary.BigEndian.Uint64(digest[:]), links: map[*vertex]int{}}
-	}
-	slices.SortStableFunc(vertices, func(a, b *vertex) int { return cmp.Compare(a.rank, b.rank) })
+func buildTopology(networkID block.Hash, members []*Member, degree int) topology {
+	degree = min(max(degree, minDegree), len(members)-1)
+	maxLoad := computeMaxLoad(degree)
+	vertices := createVertices(networkID, members)
 	var edges []edge
 	for i, a := range vertices {
 		for j := i + 1; j < len(vertices); j++ {
@@ -132,8 +143,28 @@ func buildTopology(networkID block.Hash, members []*Member, degree int) map[bloc
 		}
 	}
 	fillDeficits(vertices, edges, degree, maxLoad)
+	return collectPeers(vertices)
+}
 
-	peers := make(map[block.MemberID][]Peer, len(vertices))
+// computeMaxLoad returns one node's share of degree links, rounded up.
+func computeMaxLoad(degree int) int { return (degree + EndpointCount - 1) / EndpointCount }
+
+// createVertices returns unlinked vertices in the order of the ring.
+func createVertices(networkID block.Hash, members []*Member) []*vertex {
+	vertices := make([]*vertex, len(members))
+	for i, member := range members {
+		digest := sha256.Sum256(slices.Concat([]byte(peerDomain), networkID[:], member.ID[:]))
+		vertices[i] = &vertex{
+			id: member.ID, rank: binary.BigEndian.Uint64(digest[:]), isOutboundOnly: member.IsOutboundOnly(),
+			links: map[*vertex]int{},
+		}
+	}
+	slices.SortStableFunc(vertices, func(a, b *vertex) int { return cmp.Compare(a.rank, b.rank) })
+	return vertices
+}
+
+func collectPeers(vertices []*vertex) topology {
+	peers := make(topology, len(vertices))
 	for _, v := range vertices {
 		for neighbor, index := range v.links {
 			peers[v.id] = append(peers[v.id], Peer{neighbor.id, index})

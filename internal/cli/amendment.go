@@ -48,11 +48,16 @@ func bindAmendment(
 func newAmendmentShowCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "show FILE",
-		Short: "Check an amendment and print what it does and who signed it",
+		Short: "Check an amendment and print what it does, who signed it and which links it changes",
 		Args:  cobra.ExactArgs(1),
 	}
+	flags := addLinkFlags(command)
 	bindAmendment(command, func(members *roster.Roster, amendment *roster.Amendment, _ []string) error {
-		return printAmendment(env, members, amendment, func() error { return nil })
+		links, err := flags.listLinkChanges(members, amendment.Change)
+		if err != nil {
+			return err
+		}
+		return printAmendment(env, members, amendment, links, func() error { return nil })
 	})
 	return command
 }
@@ -76,7 +81,8 @@ func newAmendmentSignCommand(env *environment) *cobra.Command {
 		if err := amendment.Sign(governor); err != nil {
 			return err
 		}
-		return printAmendment(env, members, amendment, func() error { return replaceAmendment(arguments[0], amendment) })
+		save := func() error { return replaceAmendment(arguments[0], amendment) }
+		return printAmendment(env, members, amendment, nil, save)
 	})
 	return command
 }
@@ -184,7 +190,7 @@ func removeExportedFiles(directory string, kept []string) error {
 }
 
 func createAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, path string) error {
-	return printAmendment(env, members, amendment, func() error { return createDocument(path, amendment.Encode) })
+	return printAmendment(env, members, amendment, nil, func() error { return createDocument(path, amendment.Encode) })
 }
 
 func replaceAmendment(path string, amendment *roster.Amendment) error {
@@ -195,8 +201,14 @@ func replaceAmendment(path string, amendment *roster.Amendment) error {
 	return durable.WriteFile(path, data, durable.PublicMode)
 }
 
-// printAmendment calls save and prints the amendment, unless a signature is invalid.
-func printAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, save func() error) error {
+// printAmendment calls save and prints the amendment, unless a signature is invalid. links may be nil.
+func printAmendment(
+	env *environment,
+	members *roster.Roster,
+	amendment *roster.Amendment,
+	links *linkChanges,
+	save func() error,
+) error {
 	governance, err := members.FindSigners(amendment)
 	if err == nil {
 		err = members.CheckAuthority(amendment)
@@ -216,18 +228,25 @@ func printAmendment(env *environment, members *roster.Roster, amendment *roster.
 		governor, _ := governance.FindGovernor(endorsement.Key)
 		signers = append(signers, governor.Name)
 	}
-	return env.printResult(map[string]any{
+	result := map[string]any{
 		"hash":      amendment.Hash(),
 		"change":    amendment.Change,
 		"signers":   signers,
 		"threshold": governance.Threshold,
 		"complete":  isComplete,
-	}, func(w io.Writer) {
+	}
+	if links != nil {
+		result["links"] = links
+	}
+	return env.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "hash\t%s\nnetwork\t%s\n", amendment.Hash(), members.Name())
 		describeChange(w, members, amendment.Change)
 		fmt.Fprintf(w, "signatures\t%d of the required %d\n", len(signers), governance.Threshold)
 		for _, signer := range signers {
 			fmt.Fprintf(w, "signed by\t%s\n", signer)
+		}
+		if links != nil {
+			links.printTable(w)
 		}
 	})
 }
@@ -241,7 +260,7 @@ func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
 		return id.String() + " (not in the given roster)"
 	}
 	describeKey := func(key roster.Key, endpoints []string) {
-		fmt.Fprintf(w, "root key\t%s\nendpoints\t%s\n", key, strings.Join(endpoints, " "))
+		fmt.Fprintf(w, "root key\t%s\nendpoints\t%s\n", key, formatEndpoints(endpoints))
 	}
 	switch {
 	case change.Admit != nil:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -80,6 +81,10 @@ func newGenesisCreateCommand(env *environment) *cobra.Command {
 		}
 		if err := createDocument(*outputPath, genesis.Encode); err != nil {
 			return err
+		}
+		hasEndpoints := func(member *roster.Member) bool { return !member.IsOutboundOnly() }
+		if len(paths) > 1 && !slices.ContainsFunc(members.Members(), hasEndpoints) {
+			env.printNote("warning: no founder has endpoints, so none can dial another without an address in mesh.peers")
 		}
 		return printRoster(env, members)
 	}

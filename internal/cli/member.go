@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,7 +14,25 @@ import (
 	"github.com/salvora/blocklace/roster"
 )
 
-const endpointUsage = "mesh `host:port` of a node; give three, in the order of node index"
+// addEndpointFlags requires either endpoints or --outbound-only, so that no omission makes a member outbound-only.
+func addEndpointFlags(command *cobra.Command) *[]string {
+	endpoints := command.Flags().StringSlice("endpoint", nil,
+		"mesh `host:port` of a node; give three, in the order of node index")
+	isOutboundOnly := command.Flags().Bool("outbound-only", false,
+		"publish no endpoints, as behind NAT: the nodes dial all their peers, and need mesh.siblings")
+	command.MarkFlagsMutuallyExclusive("endpoint", "outbound-only")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if len(*endpoints) == 0 && !*isOutboundOnly {
+			return errors.New("--endpoint with three addresses, or --outbound-only, is required")
+		}
+		return nil
+	}
+	return endpoints
+}
+
+func formatEndpoints(endpoints []string) string {
+	return cmp.Or(strings.Join(endpoints, " "), "none (outbound-only)")
+}
 
 func newMemberCommand(env *environment) *cobra.Command {
 	return newParentCommand("member", "Describe a member, list the roster and change endpoints",
@@ -28,16 +48,16 @@ func newJoinFileCommand(env *environment) *cobra.Command {
 	var description roster.Description
 	command.Flags().StringVar(&description.Name, "name", "", "the organization's name")
 	command.Flags().StringVar(&description.Role, "role", "", "its role, such as bank, insurer or regulator")
-	command.Flags().StringSliceVar(&description.Endpoints, "endpoint", nil, endpointUsage)
+	endpoints := addEndpointFlags(command)
 	keyPath := command.Flags().String("root-key", "", "root key `file` from 'lace key generate'")
 	outputPath := addOutputFlag(command, "join `file` to create")
-	requireFlags(command, "name", "role", "endpoint", "root-key")
+	requireFlags(command, "name", "role", "root-key")
 	command.RunE = func(*cobra.Command, []string) error {
 		root, key, err := readEd25519Key(*keyPath)
 		if err != nil {
 			return err
 		}
-		description.RootKey = roster.Key(key)
+		description.RootKey, description.Endpoints = roster.Key(key), *endpoints
 		err = createDocument(*outputPath, func() ([]byte, error) { return roster.EncodeJoinFile(description, root) })
 		if err != nil {
 			return err
@@ -73,9 +93,8 @@ func newUpdateEndpointsCommand(env *environment) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	rootKey := addRootKeyFlags(command)
-	endpoints := command.Flags().StringSlice("endpoint", nil, endpointUsage)
+	endpoints := addEndpointFlags(command)
 	outputPath := addOutputFlag(command, "update `file` to create")
-	requireFlags(command, "endpoint")
 	command.RunE = func(*cobra.Command, []string) error {
 		root, err := rootKey.loadRootKey()
 		if err != nil {
@@ -139,7 +158,7 @@ func printRoster(env *environment, members *roster.Roster) error {
 				member.Name,
 				member.Role,
 				status,
-				strings.Join(member.Endpoints, " "),
+				formatEndpoints(member.Endpoints),
 			)
 		}
 		fmt.Fprintf(w, "\nGOVERNOR (%d of %d must sign)\tKEY\n", governance.Threshold, len(governance.Governors))

@@ -180,7 +180,8 @@ func (i *instance) startTransport() error {
 // updatePeers implements core.Options.UpdatePeers. It leaves the transport to
 // run, because SetTargets verifies certificates and must not stall the loop.
 func (i *instance) updatePeers(graph *replica.Replica) (members []block.MemberID) {
-	siblings, peers := selectTargets(&i.node.config.Mesh, i.node.setup.Load().Self, graph.Roster(), graph.IsBarred)
+	setup := i.node.setup.Load()
+	siblings, peers := selectTargets(setup.getMesh(graph.Roster()), setup.Self, graph.Roster(), graph.IsBarred)
 	select {
 	case <-i.targets:
 	default:
@@ -200,8 +201,8 @@ func (i *instance) updatePeers(graph *replica.Replica) (members []block.MemberID
 
 func (i *instance) setTargets(targets []transport.Target) {
 	i.transport.SetTargets(targets)
-	mesh, self := &i.node.config.Mesh, i.node.setup.Load().Self
-	i.transport.SetDocumentTargets(selectDocumentTargets(mesh, self, i.Replica.Roster(), i.Replica.IsBarred))
+	setup, members := i.node.setup.Load(), i.Replica.Roster()
+	i.transport.SetDocumentTargets(selectDocumentTargets(setup.getMesh(members), setup.Self, members, i.Replica.IsBarred))
 }
 
 func (i *instance) reportFailure(err error) {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"net/netip"
-	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -13,7 +12,7 @@ import (
 )
 
 // selectTargets returns the nodes that self links to: its siblings, and the
-// node of equal index at each peer organization that is not barred.
+// node of equal index at each peer organization that is not barred. Between siblings, the lower node index dials.
 func selectTargets(
 	mesh *config.Mesh,
 	self network.Peer,
@@ -44,7 +43,7 @@ func selectTargets(
 			Peer:      network.Peer{Member: member.ID, NodeIndex: self.NodeIndex},
 			IsStandby: peer.PrimaryNodeIndex != self.NodeIndex,
 		}
-		if IsDialer(own, member) {
+		if own.IsDialerTo(member) {
 			target.Address = cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
 		}
 		peers = append(peers, target)
@@ -66,7 +65,7 @@ func isLoopback(address string) bool {
 func selectPeers(mesh *config.Mesh, self block.MemberID, members *roster.Roster) map[*roster.Member]config.Peer {
 	selected := make(map[*roster.Member]config.Peer)
 	if mesh.Degree > 0 {
-		for _, derived := range members.SelectPeers(self, mesh.Degree) {
+		for _, derived := range members.SelectLinkablePeers(self, mesh.Degree) {
 			member, _ := members.Member(derived.Member)
 			selected[member] = config.Peer{PrimaryNodeIndex: derived.PrimaryNodeIndex}
 		}
@@ -95,7 +94,7 @@ func selectDocumentTargets(
 		// The endpoints of a void admission may be an invention of retired governors.
 		isOutsider := mesh.Degree > 0 && isBarred(member.ID) && !member.HasVoidAdmission
 		// A revoked member has no peers, and nobody can call one that has no endpoints.
-		isSubstitute := isBarred(own.ID) && len(own.Endpoints) == 0 && len(targets) < mesh.Degree
+		isSubstitute := isBarred(own.ID) && own.IsOutboundOnly() && len(targets) < mesh.Degree
 		address := cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
 		if member != own && address != "" && (isPeer || isOutsider || isSubstitute) {
 			node := network.Peer{Member: member.ID, NodeIndex: self.NodeIndex}
@@ -112,14 +111,15 @@ func selectDocumentTargets(
 	return targets
 }
 
-// IsDialer reports whether the nodes of self open the links to those of peer.
-// A member without endpoints dials one that has them; otherwise the lower ID
-// dials. Between siblings, the lower node index dials.
-func IsDialer(self, peer *roster.Member) bool {
-	if len(self.Endpoints) != len(peer.Endpoints) {
-		return len(self.Endpoints) == 0
+// getMesh returns the mesh settings under members. If an update has removed the endpoints that served as the
+// siblings' addresses, those of s.Roster replace them, so that the organization keeps its quorum.
+func (s *Setup) getMesh(members *roster.Roster) *config.Mesh {
+	mesh := *s.mesh
+	if own, _ := members.Member(s.Self.Member); len(mesh.Siblings) == 0 && own.IsOutboundOnly() {
+		configured, _ := s.Roster.Member(s.Self.Member)
+		mesh.Siblings = configured.Endpoints
 	}
-	return slices.Compare(self.ID[:], peer.ID[:]) < 0
+	return &mesh
 }
 
 func getSiblingAddress(mesh *config.Mesh, own *roster.Member, nodeIndex int) string {

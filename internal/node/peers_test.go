@@ -117,3 +117,44 @@ func TestExplicitPeerFollowsAMemberThatIsAdmittedAgainWithoutARevocation(t *test
 		t.Error("a revocation by that name would select one of the two")
 	}
 }
+
+func TestSiblingsKeepTheirAddressesAfterAnUpdateRemovesTheEndpoints(t *testing.T) {
+	n := createNetwork(t)
+	own := n.Organizations[1]
+	update := testnetwork.Must(n.Roster.Propose(roster.Change{
+		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: own.ID}},
+	}))
+	requireNoError(t, update.Sign(own.RootKey))
+	members := testnetwork.Must(n.Roster.Apply(update.AppendEncoding(nil)))
+	setup := &Setup{Roster: n.Roster, Self: network.Peer{Member: own.ID}, mesh: &config.Mesh{Degree: 20}}
+	siblings, peers := selectTargets(setup.getMesh(members), setup.Self, members, isNeverBarred)
+	if siblings[0].Address != own.Nodes[1].Mesh || siblings[1].Address != own.Nodes[2].Mesh {
+		t.Errorf("the siblings are %+v, expected the former endpoints", siblings)
+	}
+	if len(peers) != 10 || slices.ContainsFunc(peers, func(peer transport.Target) bool { return peer.Address == "" }) {
+		t.Errorf("the peers are %+v, expected the 10 members with endpoints", peers)
+	}
+}
+
+func TestCheckRequiresAnAddressBetweenOutboundOnlyMembers(t *testing.T) {
+	n := testnetwork.Must(devnet.NewNetwork(devnet.Plan{Name: "test", Organizations: devnet.ListOrganizations(2)}))
+	dialer, acceptor := n.Roster.Members()[0], n.Roster.Members()[1]
+	certificate := n.Organizations[0].GetMeshCertificate(0)
+	for _, test := range []struct {
+		self            *roster.Member
+		peer            config.Peer
+		isErrorExpected bool
+	}{
+		{dialer, config.Peer{Member: acceptor.Name}, true},
+		{dialer, config.Peer{Member: acceptor.Name, Address: "tunnel:1"}, false},
+		{acceptor, config.Peer{Member: dialer.Name}, false},
+	} {
+		setup := &Setup{
+			Self: network.Peer{Member: test.self.ID}, MeshCertificate: &certificate, APICertificate: &certificate,
+			mesh: &config.Mesh{Peers: []config.Peer{test.peer}},
+		}
+		if err := setup.Check(n.Roster); (err != nil) != test.isErrorExpected {
+			t.Errorf("%s with the peer %+v has error %v, expected one: %t", test.self.Name, test.peer, err, test.isErrorExpected)
+		}
+	}
+}

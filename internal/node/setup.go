@@ -109,6 +109,10 @@ func (s *Setup) Check(members *roster.Roster) error {
 			problems = append(problems, fmt.Errorf("mesh.peers[%d].member: %w", i, err))
 		} else if member.ID == s.Self.Member {
 			problems = append(problems, fmt.Errorf("mesh.peers[%d].member %q is this node's own organization", i, peer.Member))
+		} else if own, _ := members.Member(s.Self.Member); peer.Address == "" && member.IsOutboundOnly() &&
+			own.IsDialerTo(member) {
+			problems = append(problems,
+				fmt.Errorf("mesh.peers[%d].address is required, because neither %q nor %q has endpoints", i, own.Name, member.Name))
 		}
 	}
 	return errors.Join(problems...)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/link/network"
-	"github.com/salvora/blocklace/internal/node"
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
 	"github.com/salvora/blocklace/internal/test/bench/process"
@@ -267,7 +266,7 @@ func (b *Testbed) isDialer(self, other workload.NodeID) bool {
 	}
 	selfMember, _ := b.network.Roster.Member(b.trial.MemberIDs[self.Organization])
 	otherMember, _ := b.network.Roster.Member(b.trial.MemberIDs[other.Organization])
-	return node.IsDialer(selfMember, otherMember)
+	return selfMember.IsDialerTo(otherMember)
 }
 
 // assignCores gives each node the cores that node_resources asks for, and no other node's.
