@@ -7,5 +7,7 @@
   small to block a write.
 - **Fix.** Every 10 s the port reads `TCP_INFO` of each connection with a call, and closes those that retransmit and have had no
   acknowledgement for 40 s.
+  The first fix missed a host that stops reading and then vanishes: its window is closed, so the kernel probes and retransmits nothing.
+  Unanswered probes now count too. Their interval doubles up to 2 minutes, so that case takes up to about 4 minutes (calculated).
 - **Tests.** `TestStreamEndsIfItsHostVanishesButNotIfItStopsReading`.
 - **Rejected.** `TCP_USER_TIMEOUT` is one line, but also ends a connection whose window stays closed, such as a backup to a slow pipe.

@@ -16,11 +16,11 @@ import (
 )
 
 func TestStreamEndsIfItsHostVanishesButNotIfItStopsReading(t *testing.T) {
-	ended := make(chan string, 2)
+	ended := make(chan string, 3)
 	limits := Limits{LargeWindow: 2, SmallWindow: 2, Refused: 1, AckTimeout: time.Second}
 	url, _ := startPort(t, limits, func(w http.ResponseWriter, request *http.Request) {
 		data := make([]byte, 1)
-		if request.URL.Path == "/stalled" {
+		if strings.HasSuffix(request.URL.Path, "/stalled") {
 			data = make([]byte, 1<<20) // It fills the receive window.
 		}
 		for ctxtime.Sleep(request.Context(), 10*time.Millisecond) {
@@ -39,16 +39,20 @@ func TestStreamEndsIfItsHostVanishesButNotIfItStopsReading(t *testing.T) {
 	}
 	openStream("/stalled")
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	testnetwork.Must(0, testnetwork.Must(openStream("/vanished").SyscallConn()).Control(func(descriptor uintptr) {
-		testnetwork.Must(0, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
-	}))
-	select {
-	case path := <-ended:
-		if path != "/vanished" {
-			t.Fatalf("the stream %s has ended, expected /vanished", path)
+	for _, expectedPath := range []string{"/vanished", "/vanished/stalled"} {
+		socket := openStream(expectedPath)
+		time.Sleep(limits.AckTimeout / 2) // With a closed window, the kernel sends probes and retransmits nothing.
+		testnetwork.Must(0, testnetwork.Must(socket.SyscallConn()).Control(func(descriptor uintptr) {
+			testnetwork.Must(0, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+		}))
+		select {
+		case path := <-ended:
+			if path != expectedPath {
+				t.Fatalf("the stream %s has ended, expected %s", path, expectedPath)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("the stream %s is open after a minute", expectedPath)
 		}
-	case <-time.After(time.Minute):
-		t.Fatal("the stream of the vanished host is open after a minute")
 	}
 	select {
 	case path := <-ended:
