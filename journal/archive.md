@@ -91,6 +91,7 @@ One run each, on four shared cores, with SeaweedFS behind 100 ms. [experiments/a
 | A flood of 1,000/s for 10 s | `old-pointers.json`: the blocks of two real organizations | p99 944 ms without paced tips, 165 ms with them |
 | `lace check` | 29.4 million archived blocks | 11 s and 28 s of CPU, beyond the local files' |
 
+These runs precede the read-back of bug 750. With it, 180 s with a window of 128 MiB had at most 117 MiB in `graph/`, and a p99 of 118 ms.
 A lookup without any cache takes 0.39 ms of CPU. Nothing ran on Amazon, on separate machines, or beyond 34 million blocks.
 
 ## Traps
