@@ -300,7 +300,8 @@ func (o *Organization) upgradeForRestore() {
 // recoverFromSurvivor plays the operator, who runs `lace recover` if a node asks for that, and two disks are lost. One
 // suffices while the first start, which an override has begun without a node, has given that node no log.
 func (o *Organization) recoverFromSurvivor() {
-	isFirstStart := !slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasBeenReady })
+	isFirstStart := o.hasOverriddenSiblings &&
+		!slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasBeenReady })
 	for _, node := range o.listRunning() {
 		if (o.hasLostTwoDisks || isFirstStart) &&
 			strings.Contains(node.Core().Sequencer.Status().WaitingFor, "run `lace recover`") {

@@ -359,6 +359,7 @@ func (i *injector) overrideRecovery(target *Node) func() {
 		return nil
 	}
 	i.logf("%v gets override %d", target, index)
+	target.organization.hasOverriddenSiblings = target.organization.hasOverriddenSiblings || index == 0
 	overrides[index]()
 	return func() {}
 }

@@ -44,6 +44,8 @@ type Organization struct {
 	isRestoring bool
 	// hasLostTwoDisks lets the operator run `lace recover`.
 	hasLostTwoDisks bool
+	// hasOverriddenSiblings lets the operator run it during the first start too.
+	hasOverriddenSiblings bool
 	// hasRecoveredFirstStart lets the operator end that command's wait for peers, if there are none.
 	hasRecoveredFirstStart bool
 	// mayDiverge is that of the restored Backup.
