@@ -25,6 +25,7 @@ and no limit of a workload has changed. These were restored:
 
 - The simulator had begun to accept a signing alarm at any restored log that is longer than the published chain, and `ErrTruncating` on any healthy disk.
   The first now needs the loss of two disks, and the second a restore that may diverge.
+- Its operator had begun to run `lace recover` at any first start that asked for it, which would hide a needless wait. That now needs an earlier override.
 - Messages between siblings were truncated only in version 5, which lacks four fields of version 4. Both are now.
 - `TestOldDiskWithoutDataStopsNoSiblingAfterARestore` was enabled as the proof of a fix, but its seed no longer has a restore. The sequencer's
   `TestDiskWithoutDataFromBeforeARestoreStopsNoSibling` replaces it with that scenario.
@@ -32,10 +33,10 @@ and no limit of a workload has changed. These were restored:
 | Test | First form | Now | Why |
 |---|---|---|---|
 | simulator `TestEmptyNodeRecoversBesideADiskFromBeforeARestore`, `TestRecordSurvivesTheLossOfTwoDisks`, `TestOnlyCompleteLogStartsBesideAPartialCopyAndAnEmptyNode`, one case each of `TestDiscardedBlocksStayWithheldBesideASecondFault` and the sequencer's `TestOverrideAtANodeThatMissedARestoreKeepsTheLaterRecords` | The organization recovers by itself | After `lace recover`; the first is now `TestOneCommandRecoversBesideAnEmptyAndAnOldDisk` | Two lost disks wait for the operator by design. The expected failures `joint_restart_beside_old_and_empty_disks.py` and `old_and_empty_disks_stop_running_node.py` were deleted for that reason, and not because the nodes continue |
-| The simulator's first start | Ends without an operator | The simulated operator runs `lace recover` if a node asks for it before any has been ready, and then overrides `peers` | An override at the first start, followed by one disk fault, leaves a sole survivor. The rule does not check that there was an override, so it would hide a needless wait at a first start. Scenarios of the sequencer cover the plain first start |
+| The simulator's first start | Ends without an operator | After an override of `siblings`, the simulated operator runs `lace recover` if a node asks for it, and then overrides `peers` | An override at the first start, followed by one disk fault, leaves a sole survivor. |
 | The simulator's closed links | No honest node closes one for a reason of its own | `ErrAbdicated`, `ErrSkipping` and the requests for a restart pass | Each is deliberate. No check bounds the number of abdications in a seed |
 | The simulator's restores | Each is from a backup | A third of those that can be are the loss of two disks | They share one fault |
-| Seed 742568, `TestNodeRepairsASegmentThatArrivingBlocksPointInto` | Damages a segment | Has no such fault, and so is one more seed | A seed's course changes with the code. Seed 5002088 still has its override and rollback, but nothing asserts their order. Both need scenarios |
+| Seed 742568, `TestNodeRepairsASegmentThatArrivingBlocksPointInto` | Damages a segment | Has no such fault, and so is one more seed | A seed's course changes with the code. The replica's `TestGroupWaitsForTheIndexThatListsItsTarget` has the deferral. Seed 5002088 still has its override and rollback, but nothing asserts their order |
 | simulator `TestRetiredKeyCannotSignTheNextBlock` | The thief keeps sending while the victim appends | It stops a second before | The forgery and the victim's next block are a proof (bug 46), so the test was wrong: `e5fe6420` fails 4 of 100 seeds. The assertion on exposure is unchanged |
 | simulator `TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock` and its neighbor | The process keeps no link and raises an alarm, for good | It discards its data, and counts as a node that has lost data from its resumption | It now rejoins. The checker still fails at a discarded block |
 | simulator `TestOnlyLogWithRecordsOutlastsTwoFromBeforeTheFirstHistory` | Asserts that the fault precedes the first history | No such assertion | The cluster ID now precedes the first leader, so that moment no longer exists |
@@ -59,7 +60,7 @@ its own slowest node does. So it favors the product:
 - The simulated members never pay for the higher rate, since they share one store.
 - A comparison with `e5fe6420` is fair only as a best case. Runs with real members only, such as `latency-20.json` and those on VMs, are unaffected.
 
-The other changes do not favor it. Creators now add tips in every 100 ms with a block, which is more than before, and their first publications lie within 80 ms instead of one interval.
+The other changes do not favor it. Creators now add tips in every 100 ms with a block, which is more than before.
 Separately, `lacebench` gives unpinned nodes `GOMAXPROCS=1` instead of 2 once they outnumber the cores, which selects the one-thread mode.
 
 ## Tests that passed without their fix
