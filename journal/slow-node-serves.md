@@ -53,4 +53,5 @@ Packs alone need a third of the live path's CPU time per block in a catch-up, bu
 runs every few hundred milliseconds, and a node that waits for a stopped sibling loses its own time slice. Under overload the index now pauses in proportion to
 the wall time of its last step, so that its share falls with the node's.
 
-The workload's two limits of visibility are still missed here, while `e5fe6420` met both in one run of two. Why it is faster after the catch-up is not established.
+The workload still fails here, and `e5fe6420` passed one run of three. A last series gave 1.6, 9.8 and 4.5 s for this version, 2.1, 6.9 and 4.0 s with two Ps
+throughout, and 1.7, 8.0 and 8.2 s for `e5fe6420`. So the runs differ more than the versions do, and none has the margin that the limits need.
