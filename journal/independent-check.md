@@ -469,8 +469,8 @@ One program with three planted bugs (no wait for the lone node, disclosure marks
 | 708 | All faults | 59 | 1,198,539 | 65,546 | None |
 
 The check shares no code with the Go client. So a throwaway program ran that client's hedged and large appends, erasures and five
-resumed watches beside pauses, kills, wipes and cut or slow links: plain, with strict sites, and with nodes of both releases. Its
-172,000 receipts had no second block, wrong content or gap. 0.05% of them said `duplicate` for a first call.
+resumed watches beside pauses, kills, wipes and cut or slow links: plain, with strict sites, with an archive, and with nodes of both
+releases. Its 255,000 receipts had no second block, wrong content or gap. 0.04% of them said `duplicate` for a first call.
 
 Reading the code and trying it as an operator found [700](bugs/700-abandon-erases-own-open-proposal.md), a continuous backup whose
 lost object no command noticed, and a racy order in the manual's replacement of its key. These attempts found nothing: `lace recover`
@@ -481,4 +481,5 @@ that hangs or fails under Linux AIO; and each call that releases a terms salt.
 Two lessons:
 
 - `strace` cannot stall the fsync of a one-core node, which makes no such system call. A FUSE volume can.
-- No fault here loses objects that are still inside the local window. `archive-corrupt` damages one, which peers repair.
+- The record has only answers, so it cannot show that a node has deleted the last local copy of what its archive has lost while a peer
+  still supplies it. A second reader found that ([750](bugs/750-floor-passes-lost-objects.md)).
