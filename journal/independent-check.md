@@ -467,6 +467,7 @@ One program with three planted bugs (no wait for the lone node, disclosure marks
 | 704 | `upgrade` from the fourth release, and faults on the mixed network | 20 | 322,174 | 26,037 | None |
 | 706 | `--archive --rate 200`, lost disks and archives | 20 | 848,233 | 119,809 | None |
 | 708 | All faults | 59 | 1,198,539 | 65,546 | None |
+| 709 | `--archive --one-core`, all faults, on `660827c8` | 61 | 1,221,956 | 66,132 | None |
 
 The check shares no code with the Go client. So a throwaway program ran that client's hedged and large appends, erasures and five
 resumed watches beside pauses, kills, wipes and cut or slow links: plain, with strict sites, with an archive, and with nodes of both
