@@ -68,3 +68,9 @@ Separately, `lacebench` gives unpinned nodes `GOMAXPROCS=1` instead of 2 once th
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have
 assertions: the API's call of the search for answers to a record with terms (167), and the note that `lace erase` prints (373).
 Two rules of the fix of 425 had no test either, and the tests of 417 and 420 had each replaced an earlier case, which is back.
+
+## A workload that raced its own check
+
+`TestRunningAndSimulatedMembersDecideBesideWatchers` failed in 5 of 16 concurrent processes: a watch had not delivered a commit. In every case,
+lacebench had erased a record of that decision first, after which the manual promises only a flagged erasure. lacebench now erases a decision's
+record once its checked watches have the commit. The assertion is unchanged, so a watch that never delivers still fails it.

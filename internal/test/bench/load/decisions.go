@@ -81,7 +81,8 @@ func (g *Generator) closeDecision(id block.ID, ownBlocks ...block.ID) {
 	defer g.mutex.Unlock()
 	g.committed = append(g.committed, id)
 	for _, own := range ownBlocks {
-		g.receiptsBySequence[own.Sequence].isOpen = false
+		r := g.receiptsBySequence[own.Sequence]
+		r.isOpen, r.decisionID = false, id.String()
 	}
 }
 

@@ -73,6 +73,8 @@ type receipt struct {
 	isLost bool
 	// isOpen is set while the block belongs to a decision that is not committed, and so cannot be erased.
 	isOpen bool
+	// decisionID is set once the block's decision is committed.
+	decisionID string
 }
 
 // erasure is an erase operation that was issued.

@@ -133,7 +133,8 @@ func (g *Generator) acceptOwnTarget(candidate target, operation workload.Operati
 	if operation != workload.Erase {
 		return true
 	}
-	if r := g.receiptsBySequence[candidate.Sequence]; g.erasures[candidate.Sequence] != nil || r != nil && r.isOpen {
+	r := g.receiptsBySequence[candidate.Sequence]
+	if g.erasures[candidate.Sequence] != nil || r != nil && (r.isOpen || g.isCommitAwaited(r)) {
 		return false
 	}
 	g.erasures[candidate.Sequence] = &erasure{}

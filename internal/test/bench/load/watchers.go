@@ -128,6 +128,13 @@ func (w *watcher) addCommit(change *lacev1.DecisionChange) {
 	w.commits[id] = true
 }
 
+// isCommitAwaited reports that a watch has yet to deliver the commit of the block's decision. After an erasure, no node
+// can send it any more.
+func (g *Generator) isCommitAwaited(r *receipt) bool {
+	return r.decisionID != "" &&
+		slices.ContainsFunc(g.decisionWatchers, func(w *watcher) bool { return !w.commits[r.decisionID] })
+}
+
 // auditWatchers reports the commits that a watch has not delivered.
 func (g *Generator) auditWatchers() {
 	for _, w := range g.decisionWatchers {
