@@ -25,12 +25,12 @@ const (
 	maxRangeRateGrowth = 2
 
 	// maxTicksPerPublication leaves the spare time of a large mesh to its ranges, which then gain far more than ticks.
-	// It holds up to half of the base interval. A longer tick at a high rate of ranges would count as a processing delay.
-	maxTicksPerPublication = 16
+	// It holds up to 2/3 of the base interval. A longer tick at a high rate of ranges would count as a processing delay.
+	maxTicksPerPublication = 12
 
 	speedInterval = 500 * time.Millisecond
 	// The speed rises while the machine has CPU time to spare, and the loop is less busy than this.
-	targetLoopShare = 0.45
+	targetLoopShare = 0.4
 )
 
 // speedControl sets a node's speed.
@@ -97,7 +97,7 @@ func (p *pacing) followNeighbors(links []*connection) {
 }
 
 func (p *pacing) getOwnInterval() time.Duration {
-	usefulInterval := min(time.Duration(p.publishInterval.Load())/maxTicksPerPublication, p.baseInterval/2)
+	usefulInterval := min(time.Duration(p.publishInterval.Load())/maxTicksPerPublication, p.baseInterval*2/3)
 	interval := max(time.Duration(float64(p.baseInterval)/p.speed.speed), usefulInterval)
 	return min(max(interval.Round(time.Millisecond), time.Millisecond), p.baseInterval)
 }
