@@ -68,3 +68,23 @@ At 45,000 blocks/s, a node on a dedicated core spends 0.40 core instead of 0.23 
 With 4,096 members and 785 blocks/s, tips took 11% of a node's CPU time, the status 9%, advertisements 5% and leads 2%. Each now visits only the creators
 that have changed, or runs less often in proportion. At 1,000 busy members all of that was 4%, beside 39% for signatures. One cheap pass per 100 ms remains,
 for the hold-down of routes, and one over all routes per second.
+
+## The last tuning
+
+Whole runs on the idle VM, three of each, in this order. In the runs marked *, the host withheld 0.6 to 1.1 cores on average.
+
+| Visibility p99; acknowledgement p99; busiest node | `members-1000` (200; 20; 0.8) | `members-3000` (400; 20; 0.8) | `steady-165`, two organizations |
+|---|---|---|---|
+| `e5fe6420` | | | 175, 176, 179 |
+| Loop share 0.45; ticks of at least a 16th of the publish interval, up to 10 ms | 174, 174, 200*; 19, 19, 23*; 0.83 to 0.89 | 358, 417, 393*; 20, 19, 21*; 0.78 to 0.89 | 119, 122, 128* |
+| **0.40; a 12th, up to 13 ms** | 186*, 173, 182; 20.2*, 19, 20; 0.71 to 0.76 | 518*, 350, 343; 23*, 20, 20; 0.72 to 0.73 | 165*, 124, 124 |
+
+`latency-20.json` ran only with the first of those settings: 129, 134 and 134* ms,
+with an acknowledgement p99 of 12 to 14. These settings were tuned on these workloads. Runs with simulated members are best cases, since all of those have time to spare.
+
+## What stands in the way
+
+- **VMs that stall** never rise above speed 1, so all of this gains them nothing; see [lean-on-495-machines](lean-on-495-machines.md).
+- **Forwarding before verification** was not built. Between organizations, a forger's bytes would travel before anyone could blame it. Forwarding only to
+  siblings would be safe, and would save at most the first phase's verification, about 1.5 ms per hop on a healthy VM by [lean-path](lean-path.md).
+- **Publication directly after a round** was not built either. It gained only beside spaced rounds, which only busy nodes now have.
