@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -114,6 +115,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 
 	for {
 		request, err := stream.Receive()
+		receivedAt := latency.Now()
 		var batch *appendBatch
 		if err == nil {
 			batch, err = s.parseBatch(ctx, request.GetRecords(), int(request.GetIndependentCount()))
@@ -126,6 +128,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 			}
 			return err
 		}
+		batch.receivedAt = receivedAt
 		batch.id, batch.memory = request.GetBatchId(), admission.GetCall(ctx).TakeRequest()
 		if len(request.GetRecords()) > int(request.GetIndependentCount()) {
 			batch.parts[0].order = order
@@ -148,7 +151,7 @@ func (s *recordService) sendResults(
 	completed <-chan *batchPart,
 	window *semaphore.Weighted,
 ) {
-	call := admission.GetCall(ctx)
+	call, durations := admission.GetCall(ctx), s.Calls[lacev1.LaceServiceStreamAppendProcedure]
 	defer call.DeferFlush(false)
 	for {
 		select {
@@ -170,6 +173,7 @@ func (s *recordService) sendResults(
 				return
 			}
 			if batch.sentCount++; batch.sentCount == len(batch.parts) {
+				durations.ObserveSince(batch.receivedAt)
 				batch.memory.Elements.Release()
 				window.Release(batch.getWeight())
 			}
@@ -180,6 +184,7 @@ func (s *recordService) sendResults(
 // appendBatch is one request on its way through the sequencer.
 type appendBatch struct {
 	id                        uint64
+	receivedAt                latency.Instant
 	memory                    admission.RequestMemory
 	recordCount, contentBytes int
 	// parts has the ordered records first, unless all records are independent, and then each independent one.

@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -102,6 +103,8 @@ type Options struct {
 	Reload func() error
 	// CheckMeshCertificate fails while the roster does not verify the node's own certificate. It may be nil.
 	CheckMeshCertificate func() error
+	// Calls is a result of NewCallDurations. It may outlive the Server, and may be nil.
+	Calls CallDurations
 	// Finalized may be nil.
 	Finalized *protocol.Finalized
 	// GetHostStatus may be nil.
@@ -155,6 +158,9 @@ func New(options Options) (*Server, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Calls == nil {
+		options.Calls = NewCallDurations()
 	}
 	if options.GetReadStall == nil {
 		options.GetReadStall = context.Background
@@ -211,6 +217,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	request = request.WithContext(context.WithValue(request.Context(), sessionKey{}, session))
 	required, isListed := policies[request.URL.Path]
 	admit := func(w http.ResponseWriter, request *http.Request) {
+		if required.class != admission.AppendStream {
+			defer s.backend.Calls[request.URL.Path].ObserveSince(latency.Now())
+		}
 		s.admission.Serve(w, request, required.class, s.routes)
 	}
 	// The token is checked before the call takes a slot, which a caller without one could otherwise keep.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
@@ -14,6 +15,8 @@ type Entry struct {
 	Range      *block.HashedRange
 	Credential block.Credential
 	ArrivedAt  time.Time
+	// VerifiedAt starts the measured wait for predecessors.
+	VerifiedAt latency.Instant
 	// Cost is what the creator's account pays when the range commits.
 	Cost int64
 

@@ -218,6 +218,23 @@ func (g *Gate) GetPendingCost(creator block.MemberID) int64 {
 	return 0
 }
 
+// Wait is a pending range that lacks a block of another member.
+type Wait struct {
+	Creator, MissingCreator block.MemberID
+	Since                   time.Time
+}
+
+// FindLongestWait returns the zero value if no range lacks a block.
+func (g *Gate) FindLongestWait() (longest Wait) {
+	for _, pending := range g.order {
+		since := pending.entries[0].ArrivedAt
+		if missing := pending.getMissing(); missing.Sequence > 0 && (longest.Since.IsZero() || since.Before(longest.Since)) {
+			longest = Wait{Creator: pending.creator, MissingCreator: missing.Creator, Since: since}
+		}
+	}
+	return longest
+}
+
 // FindOldestMissing returns the block that the longest-waiting creator last lacked, if any.
 func (g *Gate) FindOldestMissing() (missing block.ID, isWaiting bool) {
 	if len(g.order) == 0 {

@@ -40,6 +40,7 @@ type holders struct {
 	// These buffers belong to the loop.
 	ownHeads, pushedHeads []block.ID
 	intersection          []creatorHead
+	sample                sharingSample
 
 	// documents is the latest state that a sibling has confirmed, or nil.
 	documents atomic.Pointer[membership.State]

@@ -137,6 +137,7 @@ func (h *holders) updateWithDemand(isDemanded bool) {
 			h.shareLocked(creatorHead{creator, creator.own})
 		}
 	}
+	h.updateSampleLocked()
 	h.prunePendingLocked(h.shared.version != version)
 	h.mutex.Unlock()
 	if h.shared.version != version {

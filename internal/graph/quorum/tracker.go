@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -33,6 +34,8 @@ type Options struct {
 	Post func(callback func())
 	// IsLowOnSpace reports that the node stores no more blocks of other members, or will not after its recovery.
 	IsLowOnSpace func() bool
+	// Stages may be nil.
+	Stages *stagetrace.Recorder
 }
 
 // Barriers has the methods of a Tracker that are safe for concurrent use. All others belong to the loop.

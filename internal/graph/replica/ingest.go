@@ -252,7 +252,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	}
 	staged.isAdmitted = true
 	in.admittedCount++
-	in.stages.Record(stagetrace.Event{
+	entry.VerifiedAt = in.stages.Record(stagetrace.Event{
 		Stage: stagetrace.Verified, Creator: signed.Creator, First: signed.First, Last: signed.Last(),
 		ReadAt: staged.readAt, Sender: in.getSource(staged),
 	})
@@ -339,6 +339,7 @@ func (in *ingester) drainGate(now time.Time) {
 			creator, _ := in.table.FindCreator(entry.Range.Creator)
 			in.stages.Record(stagetrace.Event{
 				Stage: stagetrace.Committed, Creator: entry.Range.Creator, First: entry.Range.First, Last: entry.Range.Last(),
+				VerifiedAt: entry.VerifiedAt,
 			})
 			delete(in.hasExpired, creator)
 			in.table.RecordCommit(creator, entry.Range.Last())

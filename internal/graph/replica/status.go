@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -84,6 +85,7 @@ type Status struct {
 	CatchUp      CatchUpStatus
 	Stall        Stall
 	PendingBytes int
+	LongestWait  causal.Wait
 	// DamagedRangeCount is the number of segments that await a repair.
 	DamagedRangeCount int
 	// WaitingFor names what recovery waits for; it is empty once recovered.
@@ -114,6 +116,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		PeersLostAt:       r.quorum.GetPeersLostAt(),
 		Stall:             r.stall.current,
 		PendingBytes:      r.gate.PendingBytes(),
+		LongestWait:       r.gate.FindLongestWait(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
 		WithheldHeadCount: r.tips.countWithheldHeads(),
 		WaitingFor:        r.quorum.DescribeWait(),

@@ -1,5 +1,5 @@
-// Package stagetrace streams the times at which live ranges pass the stages of a node. It records only while a
-// reader is attached, and otherwise costs one atomic load per event.
+// Package stagetrace times the stages that appends and live ranges pass at a node. It always keeps a histogram of each
+// Span, and streams the single events of ranges while a reader is attached.
 package stagetrace
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -54,6 +55,8 @@ type Event struct {
 	// ReadAt and Sender are set for Verified. The sender of a publication is the node itself.
 	ReadAt time.Time
 	Sender network.Peer
+	// VerifiedAt, for Committed, is what Record has returned for Verified. It is not streamed.
+	VerifiedAt latency.Instant
 }
 
 func (e *Event) appendTo(data []byte) []byte {
@@ -79,16 +82,26 @@ func DecodeEvent(encoded *[EventBytes]byte) (event Event) {
 
 // Recorder passes events to at most one reader. It is safe for concurrent use, and a nil Recorder records nothing.
 type Recorder struct {
+	spans     [SpanCount]spanState
 	hasReader atomic.Bool
 	mutex     sync.Mutex
 	buffer    []byte
 }
 
-// Record sets the event's time and adds it.
-func (r *Recorder) Record(event Event) {
-	if r == nil || !r.hasReader.Load() {
-		return
+// Record adds an event that happens now, and returns that time.
+func (r *Recorder) Record(event Event) latency.Instant {
+	if r == nil {
+		return 0
 	}
+	now := latency.Now()
+	r.observeEvent(&event, now)
+	if r.hasReader.Load() {
+		r.bufferEvent(&event)
+	}
+	return now
+}
+
+func (r *Recorder) bufferEvent(event *Event) {
 	event.At = time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -39,7 +39,7 @@ const (
 	laneCount
 )
 
-var maxFrameBytes = [laneCount]int{keepaliveBytes, network.MaxFrameBytes, network.MaxBulkFrameBytes}
+var maxFrameBytes = [laneCount]int{keepaliveBytes + MaxReportBytes, network.MaxFrameBytes, network.MaxBulkFrameBytes}
 
 var errMalformedChunk = errors.New("malformed chunk")
 

@@ -25,10 +25,13 @@ func TestDecoderRefusesInvalidChunks(t *testing.T) {
 		"empty chunk":           {[]byte{1, 0, 0}, errMalformedChunk},
 		"oversized chunk":       {[]byte{1, 0xff, 0xff}, errMalformedChunk},
 		"short continued chunk": {[]byte{1 | flagContinued, 0, 1, 0}, errMalformedChunk},
-		"oversized keepalive":   {encodeFrame(laneKeepalive, make([]byte, keepaliveBytes+1)), errMalformedChunk},
-		"oversized live frame":  {encodeFrame(laneLive, make([]byte, network.MaxFrameBytes+1)), errMalformedChunk},
-		"oversized bulk frame":  {encodeFrame(laneBulk, make([]byte, network.MaxBulkFrameBytes+1)), errMalformedChunk},
-		"truncated payload":     {[]byte{1, 0, 2, 0}, io.ErrUnexpectedEOF},
+		"oversized keepalive": {
+			encodeFrame(laneKeepalive, make([]byte, keepaliveBytes+MaxReportBytes+1)),
+			errMalformedChunk,
+		},
+		"oversized live frame": {encodeFrame(laneLive, make([]byte, network.MaxFrameBytes+1)), errMalformedChunk},
+		"oversized bulk frame": {encodeFrame(laneBulk, make([]byte, network.MaxBulkFrameBytes+1)), errMalformedChunk},
+		"truncated payload":    {[]byte{1, 0, 2, 0}, io.ErrUnexpectedEOF},
 	}
 	for name, testCase := range testCases {
 		decoder := frameDecoder{reader: bytes.NewReader(testCase.input)}

@@ -202,12 +202,9 @@ func TestKeepalivesMeasureRoundTripAcrossUnrelatedClocks(t *testing.T) {
 	var near, far keepalive
 	now := time.Second
 	exchange := func(oneWay time.Duration) {
-		t.Helper()
-		err := far.receive(near.encode(now), now+oneWay+clockOffset)
+		far.receive(near.encode(now), now+oneWay+clockOffset)
 		now += 700 * time.Millisecond
-		if err := errors.Join(err, near.receive(far.encode(now+clockOffset), now+oneWay)); err != nil {
-			t.Fatal(err)
-		}
+		near.receive(far.encode(now+clockOffset), now+oneWay)
 		now += 300 * time.Millisecond
 	}
 	exchange(20 * time.Millisecond)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -107,7 +106,7 @@ func (l *link) drainSocket(handler network.Handler) (isFull bool, err error) {
 		case err != nil:
 			return false, err
 		case frameLane == laneKeepalive:
-			if err := l.keepalive.receive(frame, time.Since(l.openedAt)); err != nil {
+			if err := l.receiveKeepalive(frame); err != nil {
 				return false, err
 			}
 		default:

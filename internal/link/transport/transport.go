@@ -91,7 +91,9 @@ type Options struct {
 	MayAcceptUnverified func() bool
 	// Counters accumulates traffic. It may outlive the Transport.
 	Counters *Counters
-	Logger   *slog.Logger
+	// Monitor may be nil.
+	Monitor Monitor
+	Logger  *slog.Logger
 	// Proxy carries the links that this node dials to other organizations. It may be nil.
 	Proxy *url.URL
 	// KeepaliveInterval is one third of the link timeout; 0 selects one second.
@@ -281,6 +283,7 @@ func (t *Transport) serveLink(l *link) {
 		previous.Close(errReplaced)
 		<-previous.finished
 	}
+	l.notifyMonitor(l.RoundTrip(), nil)
 	logger := t.options.Logger.With("channel", l.channel, "peer", l.peer.String())
 	logger.Info("link opened", "version", l.version, "standby", l.isStandby, "round_trip", l.RoundTrip().String())
 	if l.route.SegmentBytes > 0 {

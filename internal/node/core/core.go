@@ -145,7 +145,7 @@ func Open(options Options) (*Core, error) {
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
-		StagedBytes:     options.StagedBytes,
+		StagedBytes: options.StagedBytes, Stages: options.Stages,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
 		UnknownPeerWait: options.UnknownPeerWait, Sites: options.Sites, Space: options.Space, Finalized: c.Finalized,
 	})

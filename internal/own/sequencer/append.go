@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
@@ -90,6 +91,7 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 		return nil
 	}
 	request.contentBytes = int64(contentBytes)
+	request.passage.Start(s.stages)
 	batch := &appendBatch{
 		operation: request,
 		records:   make([]appendRecord, len(requests)),
@@ -118,6 +120,7 @@ func (s *Sequencer) startBatches(batches []*appendBatch) error {
 		if batch.operation.IsFinished() {
 			continue
 		}
+		batch.operation.passage.Enter(stagetrace.AppendReferences)
 		if err := s.appender.start(batch); err != nil {
 			return err
 		}
@@ -127,6 +130,7 @@ func (s *Sequencer) startBatches(batches []*appendBatch) error {
 
 // signReceipts completes a batch whose results are decided.
 func (s *Sequencer) signReceipts(batch *appendBatch) {
+	batch.operation.passage.Enter(stagetrace.AppendSigning)
 	if s.confirmer.MaySign() {
 		s.receipts.enqueue(batch)
 	} else {
@@ -304,6 +308,7 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 }
 
 func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error, standing *standingCheck) {
+	batch.operation.passage.Enter(stagetrace.AppendCommit)
 	var proposal ownchain.Proposal
 	var proposed []int
 	var retryableErr error
@@ -376,6 +381,7 @@ func (a *appender) resolveDuplicates(batch *appendBatch) error {
 		if readErr != nil {
 			return a.repairer.retryAfterRepair(readErr, batch.operation, func() error { return a.resolveDuplicates(batch) })
 		}
+		batch.operation.passage.Enter(stagetrace.AppendAgreement)
 		a.onResolved(batch)
 		return nil
 	})

@@ -177,6 +177,7 @@ func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, 
 		logger:          options.Logger,
 		getStoreHead:    s.getStoreHead,
 		guard:           s.confirmer,
+		stages:          options.Stages,
 		repairer:        s.repairer,
 	}
 	s.publisher.trigger = s.executor.NewTrigger(0, s.publisher.publishBlocks)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
@@ -35,6 +36,8 @@ type operation struct {
 	renewalCount, contentBytes int64
 	// abandoned, unless it is nil, is closed once the caller has left.
 	abandoned <-chan struct{}
+	// passage times an append.
+	passage stagetrace.Passage
 }
 
 // IsFinished implements cluster.Request.
@@ -78,6 +81,7 @@ func (o *operation) takeErrorHandler() (onError func(error)) {
 	if o.isFinished.Swap(true) {
 		return nil
 	}
+	o.passage.Finish()
 	o.table.queuedBytes.Add(-o.size)
 	onError, o.onError = o.onError, nil
 	return onError

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
@@ -47,6 +48,7 @@ type publisher struct {
 	getStoreHead    func() block.ID
 	guard           signingGuard
 	repairer        *repairer
+	stages          *stagetrace.Recorder
 	onPublished     func()
 
 	trigger   *eventloop.Trigger
@@ -85,7 +87,10 @@ func (p *publisher) reset() {
 func (p *publisher) schedule() {
 	if p.mayPublish() && p.agreedSequence > max(p.publishedSequence, p.storeSequence) {
 		p.trigger.SetInterval(cmp.Or(p.publishInterval, p.graph.GetPublishInterval()))
+		p.stages.Begin(stagetrace.AppendPublication)
 		p.trigger.Fire()
+	} else if !p.isSigning {
+		p.stages.Cancel(stagetrace.AppendPublication)
 	}
 }
 
@@ -114,6 +119,7 @@ func (p *publisher) publishBlocks() error {
 		return nil
 	}, func() error {
 		p.isSigning = false
+		p.stages.End(stagetrace.AppendPublication)
 		p.counters.PublishedRanges += uint64(len(ranges))
 		p.onPublished()
 		if isBacklogged {

@@ -30,6 +30,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -89,6 +90,8 @@ type Options struct {
 	Finalized *protocol.Finalized
 	// Space bounds what is added to the log. It may be nil.
 	Space *diskspace.Budget
+	// Stages may be nil.
+	Stages *stagetrace.Recorder
 	// Random supplies salts and jitter on the goroutines that call Append. The
 	// default is crypto/rand.
 	Random io.Reader
@@ -130,6 +133,7 @@ type Sequencer struct {
 	graph     Graph
 	finalized *protocol.Finalized
 	logger    *slog.Logger
+	stages    *stagetrace.Recorder
 	onFailure func(error)
 	// getStoreHead returns the last own block in this node's block store.
 	getStoreHead func() block.ID
@@ -192,6 +196,7 @@ func New(options Options) (*Sequencer, error) {
 		graph:     options.Graph,
 		finalized: options.Finalized,
 		logger:    options.Logger,
+		stages:    options.Stages,
 		onFailure: options.OnFailure,
 	}
 	s.adoptedSequence = chain.Head().Sequence
