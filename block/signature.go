@@ -98,11 +98,12 @@ func SignMessage(signer crypto.Signer, message []byte) (Signature, error) {
 
 // SignBlock signs a block, and with it every earlier block of its chain.
 func SignBlock(signer crypto.Signer, networkID Hash, id ID) (Signature, error) {
-	return SignMessage(signer, appendSignedMessage(make([]byte, 0, signedMessageSize), networkID, id))
+	return SignMessage(signer, AppendSignedMessage(make([]byte, 0, signedMessageSize), networkID, id))
 }
 
 const signedMessageSize = len(signatureDomain) + 32 + 8 + 8 + 32
 
-func appendSignedMessage(dst []byte, networkID Hash, id ID) []byte {
+// AppendSignedMessage appends the message that the signature of block id covers.
+func AppendSignedMessage(dst []byte, networkID Hash, id ID) []byte {
 	return id.appendFixed(append(append(dst, signatureDomain...), networkID[:]...))
 }

@@ -56,7 +56,7 @@ func (v *verifier) Verify(checks []SignatureCheck) []bool {
 	for i := range checks {
 		check := &checks[i]
 		key := v.expandKey(check.Key)
-		message = appendSignedMessage(message[:0], v.networkID, check.ID)
+		message = AppendSignedMessage(message[:0], v.networkID, check.ID)
 		switch {
 		case key == nil:
 		case v.rule == RuleZIP215:
@@ -79,7 +79,7 @@ func (v *verifier) verifyBatch(checks []SignatureCheck) bool {
 	message := make([]byte, 0, signedMessageSize)
 	for i := range checks {
 		key := v.expandKey(checks[i].Key)
-		message = appendSignedMessage(message[:0], v.networkID, checks[i].ID)
+		message = AppendSignedMessage(message[:0], v.networkID, checks[i].ID)
 		if key == nil || !batch.add(key, message, &checks[i].Signature) {
 			return false
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/keytable"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
@@ -83,14 +84,15 @@ func (i *instance) openCore() (err error) {
 	second := setup.GetSecondDirectory()
 	ctx, stopArchive := context.WithCancel(context.Background())
 	i.stopArchive = stopArchive
-	opened, err := setup.OpenArchive(ctx)
-	if err != nil {
+	opened, archiveErr := setup.OpenArchive(ctx)
+	verifier, err := keytable.NewVerifier(setup.Roster)
+	if err = errors.Join(archiveErr, err); err != nil {
 		i.Core = &core.Core{}
 		return err
 	}
 	n.updateSpace(nil) // The opening may need the reserve.
 	i.Core, err = core.Open(core.Options{
-		Space:   &n.space.budget,
+		Space: &n.space.budget, Verifier: verifier,
 		Archive: opened, WindowBytes: n.config.Archive.GetLocalBytes(), SegmentBytes: getSegmentBytes(&n.config.Archive),
 		ArchiveDirectory: second.Path, LocalBytes: second.LocalBytes,
 		RunArchiveLookup: new(archiveBudget).runLookup,
