@@ -37,6 +37,8 @@ type Envelope struct {
 	Copy *block.Disclosure
 	// Approvals are the blocks on which a commit rests. In a cancellation they are padding, and name no blocks.
 	Approvals []block.ID
+	// Trade is set in the proposal of a trade, which has a Rule with one party and no Subject.
+	Trade *TradeLabel
 	// Terms are the application's bytes.
 	Terms []byte
 }
@@ -75,6 +77,9 @@ func (e *Envelope) Encode() []byte {
 			content = approval.AppendEncoding(content)
 		}
 	}
+	if e.Trade != nil {
+		content = e.Trade.appendEncoding(content)
+	}
 	return append(content, e.Terms...)
 }
 
@@ -110,7 +115,9 @@ func DecodeEnvelope(creator block.MemberID, content []byte) (*Envelope, error) {
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode envelope: %w", err)
 	}
-	envelope.Terms = reader.Rest()
+	if envelope.Terms = reader.Rest(); flags == flagRule && len(envelope.Rule.Parties) == 1 {
+		envelope.Trade, envelope.Terms = cutTradeLabel(envelope.Terms)
+	}
 	return envelope, nil
 }
 

@@ -14,6 +14,8 @@ type Proposal struct {
 	TermsSalt block.Salt
 	// Rule is nil if any member may answer and the proposer alone judges the answers.
 	Rule *Rule
+	// Trade is nil unless the proposal is that of a trade.
+	Trade *TradeLabel
 	// Terms are the application's bytes.
 	Terms []byte
 	// Supersedes is the proposer's earlier proposal that this one states to replace, or nil. Only the
@@ -34,6 +36,7 @@ func OpenProposal(disclosure *block.Disclosure) (*Proposal, error) {
 		ID:        disclosure.Block,
 		TermsSalt: disclosure.Terms.Salt,
 		Rule:      envelope.Rule,
+		Trade:     envelope.Trade,
 		Terms:     envelope.Terms,
 	}
 	if envelope.Verdict == block.VerdictSupersede && envelope.Subject.Creator == proposal.ID.Creator {

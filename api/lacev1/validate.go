@@ -14,7 +14,7 @@ func (r *AppendRequest) Validate() error {
 	if r.GetEffectiveAt() != nil && !r.GetEffectiveAt().IsValid() {
 		return connect.NewError(connect.CodeInvalidArgument, "effective_at is outside the years 1 to 9999")
 	}
-	if decision.HasEnvelope(r.GetTerms()) {
+	if decision.HasEnvelope(r.GetTerms()) || decision.HasTradeLabel(r.GetTerms()) {
 		return connect.NewError(
 			connect.CodeInvalidArgument,
 			"terms start with the bytes of an envelope, which only a node may write",

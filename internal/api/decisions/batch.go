@@ -95,7 +95,7 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 			&row{record: source.ID, proposal: proposal, isKeptAgain: source.followsErasedImport(proposal)},
 		)
 	}
-	if source.State == sequencer.ContentErased {
+	if source.State == sequencer.ContentErased && isDecisionRecord(&source.Content) {
 		b.erased = append(b.erased, source)
 		b.unreadErasure = max(b.unreadErasure, source.ErasureSequence)
 	}
@@ -108,8 +108,7 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 // addErased adds those of the own records at sequences that belong to decisions, and are erased.
 func (b *batch) addErased(ctx context.Context, sequences []uint64) error {
 	return b.chain.visitRecords(ctx, slices.Sorted(slices.Values(sequences)), false, func(named *record) error {
-		// Only the records of decisions have tags.
-		if named.State == sequencer.ContentErased && len(named.Tags) > 0 {
+		if named.State == sequencer.ContentErased && isDecisionRecord(&named.Content) {
 			b.erased = append(b.erased, named)
 		} else if named.isLostByRestore() {
 			b.erasedLost = append(b.erasedLost, named.ID)

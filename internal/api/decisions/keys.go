@@ -46,13 +46,13 @@ func (s *Service) FindRecord(ctx context.Context, proposal *decision.Proposal) (
 			return id, nil
 		}
 	}
-	return s.findCopy(ctx, proposal.ID, proposal.TermsSalt)
+	return s.findCopy(ctx, proposal)
 }
 
 // findCopy returns the own block that keeps a copy of a proposal, or a zero ID. It needs no stored states.
-func (s *Service) findCopy(ctx context.Context, id block.ID, termsSalt block.Salt) (block.ID, error) {
+func (s *Service) findCopy(ctx context.Context, proposal *decision.Proposal) (block.ID, error) {
 	for _, prefix := range []string{keepingKeyPrefix, verdictKeyPrefix} {
-		key, err := s.chain.selectKey(ctx, prefix, id, termsSalt)
+		key, err := s.selectKey(ctx, prefix, proposal)
 		if err != nil {
 			return block.ID{}, err
 		}
@@ -60,7 +60,7 @@ func (s *Service) findCopy(ctx context.Context, id block.ID, termsSalt block.Sal
 		if candidate == nil {
 			return block.ID{}, err
 		}
-		if candidate.envelope != nil && candidate.envelope.Copy != nil {
+		if kept := candidate.envelope; kept != nil && kept.Copy != nil && kept.Copy.Block == proposal.ID {
 			return candidate.ID, nil
 		}
 	}

@@ -105,12 +105,16 @@ func (s *Service) importUnder(
 	disclosure *block.Disclosure,
 ) (result sequencer.AppendResult, isErased bool) {
 	id := disclosure.Block
-	key, err := s.chain.selectKey(ctx, keyPrefix, id, disclosure.Terms.Salt)
+	proposal, err := decision.OpenProposal(disclosure)
+	if err != nil {
+		return sequencer.AppendResult{Err: err}, false
+	}
+	key, err := s.selectKey(ctx, keyPrefix, proposal)
 	if err != nil {
 		return sequencer.AppendResult{Err: err}, false
 	}
 	result = s.chain.append(ctx, sequencer.AppendRequest{
-		Kind:           defaultKind,
+		Kind:           selectKind(proposal),
 		Terms:          (&decision.Envelope{Subject: &id, Copy: disclosure}).Encode(),
 		Tags:           drawDecoyTag(),
 		IdempotencyKey: key,
@@ -118,7 +122,13 @@ func (s *Service) importUnder(
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return result, false
 	}
-	kept, err := s.findCopy(ctx, id, disclosure.Terms.Salt)
+	if proposal.Trade != nil {
+		holder, err := s.chain.readByKey(ctx, key)
+		if err := cmp.Or(err, checkTradeKey(key, holder, proposal)); err != nil {
+			return sequencer.AppendResult{Err: err}, false
+		}
+	}
+	kept, err := s.findCopy(ctx, proposal)
 	if isErased = err == nil && kept.Sequence == 0; isErased {
 		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/inbox"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -24,17 +25,22 @@ type Sequencer interface {
 // record is an own block's record.
 type record struct {
 	sequencer.Content
-	// envelope is nil unless the record is available, has a tag, and decodes.
+	// envelope is nil unless the record is available, belongs to a decision, and decodes.
 	envelope *decision.Envelope
 }
 
 func newRecord(content sequencer.Content) *record {
 	result := &record{Content: content}
-	if content.State == sequencer.ContentAvailable && len(content.Tags) > 0 {
-		// A tagged record always comes from this package, or from a release without envelopes.
+	if content.State == sequencer.ContentAvailable && isDecisionRecord(&content) {
+		// Such a record always comes from this package, or from a release without envelopes.
 		result.envelope, _ = decision.DecodeEnvelope(content.ID.Creator, content.Record.Terms.Content)
 	}
 	return result
+}
+
+// isDecisionRecord reports whether an available or erased record is a proposal, a verdict or an import.
+func isDecisionRecord(content *sequencer.Content) bool {
+	return len(content.Tags) > 0 && !inbox.IsKeyRecord(content.Tags)
 }
 
 // getKeptDisclosure opens the terms of the proposal that the record keeps. It returns nil if there is none.

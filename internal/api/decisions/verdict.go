@@ -182,7 +182,7 @@ func (c *verdictCall) selectKeys(ctx context.Context) (err error) {
 		c.keys = c.keys[1:]
 	}
 	for i := 0; i < len(c.keys) && err == nil; i++ {
-		c.keys[i], err = c.chain.selectKey(ctx, c.keys[i], c.proposal.ID, c.proposal.TermsSalt)
+		c.keys[i], err = c.selectKey(ctx, c.keys[i], c.proposal)
 	}
 	return err
 }
@@ -215,7 +215,7 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 // verdicts reference their proposal.
 func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision.Envelope) sequencer.AppendResult {
 	request := c.Record
-	request.IdempotencyKey, request.Kind = key, cmp.Or(request.Kind, defaultKind)
+	request.IdempotencyKey, request.Kind = key, cmp.Or(request.Kind, selectKind(c.proposal))
 	if envelope != nil {
 		request.Terms = envelope.Encode()
 	} else {
@@ -236,6 +236,9 @@ func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.Appen
 		}
 		if c.isVerdict(original) {
 			return c.repeat(ctx, original, key)
+		}
+		if err := checkTradeKey(key, original, c.proposal); err != nil {
+			return sequencer.AppendResult{}, err
 		}
 		// An import has the key. It keeps the terms already, unless it is erased.
 		c.hasErasedImport = original != nil && original.envelope == nil
@@ -282,7 +285,7 @@ func (c *verdictCall) mayRepeatErasedClosing(original *record) bool {
 	)
 	isPadded := c.Verdict == block.VerdictCancel && (hasApprovals || c.proposal.Rule != nil)
 	return (c.Verdict == block.VerdictCommit && hasApprovals || isPadded) && original.envelope == nil &&
-		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == cmp.Or(c.Record.Kind, defaultKind) &&
+		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == cmp.Or(c.Record.Kind, selectKind(c.proposal)) &&
 		original.Metadata.EffectiveAt.UnixMicro() == c.Record.EffectiveAt.UnixMicro()
 }
 

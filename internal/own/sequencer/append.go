@@ -163,14 +163,17 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time, tracking
 	if err := validateRequest(request, &metadata); err != nil {
 		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	record, err := block.NewRecord(a.random, metadata, request.Terms, request.Payload)
-	if err != nil {
-		return appendRecord{}, err
+	record := request.Record
+	if record == nil {
+		var err error
+		if record, err = block.NewRecord(a.random, metadata, request.Terms, request.Payload); err != nil {
+			return appendRecord{}, err
+		}
+		if trackingNonce != nil && len(request.Tags) == 0 {
+			record.Metadata.Salt = bindCluster(record.Metadata.Salt, *trackingNonce)
+		}
+		record.Metadata.Salt = bindKeyOwner(record.Metadata.Salt, request.KeyOwner)
 	}
-	if trackingNonce != nil && len(request.Tags) == 0 {
-		record.Metadata.Salt = bindCluster(record.Metadata.Salt, *trackingNonce)
-	}
-	record.Metadata.Salt = bindKeyOwner(record.Metadata.Salt, request.KeyOwner)
 	item, content := ownchain.NewRecordItem(a.member, record)
 	item.Key = ownchain.HashKey(request.IdempotencyKey)
 	item.Header.Tags = slices.Clone(request.Tags)

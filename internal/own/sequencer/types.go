@@ -65,6 +65,8 @@ type AppendRequest struct {
 	References  []block.ID
 	// Tags are computed by the node, never supplied by a client.
 	Tags []block.Tag
+	// Record, if it is set, has the salts and the time, on which Tags then depend. Its content is that of the other fields.
+	Record *block.Record
 	// IdempotencyKey, if not empty, commits atomically with the block and never
 	// expires. Its SHA-256 digest outlives erasure, so it must not derive from
 	// the terms or the payload.
