@@ -37,7 +37,7 @@ func (s *Setup) OpenArchive(ctx context.Context) (*archive.Archive, error) {
 	}
 	return archive.New(ctx, archive.Options{
 		Store: store, Directory: archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member),
-		CacheBytes: archive.DefaultCacheBytes, IsConcurrent: true,
+		Owner: s.Self.Member, CacheBytes: archive.DefaultCacheBytes, IsConcurrent: true,
 	}), nil
 }
 

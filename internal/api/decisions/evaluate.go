@@ -183,7 +183,8 @@ func (s *Service) IsErased(ctx context.Context, id block.ID, metadataSalt block.
 	tag := block.ErasureTag(metadataSalt, id.Sequence)
 	// A creator that matches only the key's 63 bits has still stated the erasure to nodes, if not provably.
 	keys := []refindex.Key{refindex.GetTagKey(id.Creator, &tag)}
-	for page := (refindex.TagPage{HasMore: true}); page.HasMore; {
+	start := s.finder.index.FindStart(id, id.Creator, refindex.Position{})
+	for page := (refindex.TagPage{End: start, HasMore: true}); page.HasMore; {
 		var err error
 		if page, err = s.finder.index.FindTags(ctx, keys, page.End); err != nil {
 			return false, err

@@ -82,7 +82,6 @@ func (f *finder) find(
 	proposal *decision.Proposal,
 	members []block.MemberID,
 ) ([]foundAnswer, error) {
-	start := f.findStart(proposal)
 	var answers []foundAnswer
 	// The searches that ended at one position continue in one query.
 	outdated := map[refindex.Position]map[block.MemberID]*search{}
@@ -93,9 +92,7 @@ func (f *finder) find(
 			answers = append(answers, cached.answers...)
 			continue
 		}
-		if cached.end == (refindex.Position{}) {
-			cached.end = start
-		}
+		cached.end = f.findStart(proposal, member, cached.end)
 		if outdated[cached.end] == nil {
 			outdated[cached.end] = map[block.MemberID]*search{}
 		}
@@ -151,12 +148,21 @@ func (f *finder) continueSearches(
 	return nil
 }
 
-// findStart returns a position of the index that precedes all verdicts on proposal.
-func (f *finder) findStart(proposal *decision.Proposal) refindex.Position {
-	if proposal.ID.Creator != f.self {
-		return refindex.Position{}
+// findStart returns the position from which to search for member's verdicts on proposal. end is that of an earlier
+// search, or zero.
+func (f *finder) findStart(
+	proposal *decision.Proposal,
+	member block.MemberID,
+	end refindex.Position,
+) refindex.Position {
+	origin := proposal.ID
+	if origin.Creator == f.self {
+		end = cmp.Or(end, f.floors.find(origin.Sequence))
+		if head := f.view.Head(f.self); head.Sequence < origin.Sequence { // The proposal is not published yet.
+			origin = head
+		}
 	}
-	return f.floors.find(proposal.ID.Sequence)
+	return f.index.FindStart(origin, member, end)
 }
 
 // addSource adds the verdict of source to answers, which are sorted, unless it has none or follows another on its branch.

@@ -28,44 +28,72 @@ func (l lookup) listTagBits() []uint64 {
 	return tags
 }
 
-// runLookups adds the answers that it finds to the rows. The lookups that start at one position share one query.
+// query is the parts of lookups that start at one position.
+type query struct {
+	lookups []lookup
+	keys    []refindex.Key
+}
+
+// runLookups adds the answers that it finds to the rows.
 func (f *finder) runLookups(ctx context.Context, lookups []lookup) error {
-	queries, rows := map[refindex.Position][]refindex.Key{}, map[refindex.Key]*row{}
-	lookupsByStart := map[refindex.Position][]lookup{}
+	queries, rows := map[refindex.Position]*query{}, map[refindex.Key]*row{}
 	for _, l := range lookups {
-		for _, key := range l.keys {
-			rows[key] = l.row
-		}
-		if len(l.keys) > 0 {
-			start := f.findStart(l.row.proposal)
-			queries[start], lookupsByStart[start] = append(queries[start], l.keys...), append(lookupsByStart[start], l)
-		}
-	}
-	var sources []block.ID
-	for start, keys := range queries {
-		page, err := f.index.FindTags(ctx, keys, start)
-		// An honest member has at most one block for all of its keys.
-		if err == nil && (page.HasMore || len(page.Sources) > len(keys)) {
-			page.Sources, err = nil, f.runCachedLookups(ctx, lookupsByStart[start])
-		}
-		if err != nil {
-			return err
-		}
-		sources = append(sources, page.Sources...)
-	}
-	slices.SortFunc(sources, block.ID.Compare)
-	for _, source := range sources {
-		stored, err := f.loader.load(source)
-		for i := 0; err == nil && i < len(stored.Header.Tags); i++ {
-			if answered := rows[refindex.GetTagKey(source.Creator, &stored.Header.Tags[i])]; answered != nil {
-				answered.answers, err = f.addSource(answered.proposal, answered.answers, source)
+		var current *query
+		for i, key := range l.keys {
+			previous := current
+			if i == 0 || key.GetMember() != l.keys[i-1].GetMember() {
+				start := f.findStart(l.row.proposal, key.GetMember(), refindex.Position{})
+				if queries[start] == nil {
+					queries[start] = &query{}
+				}
+				current = queries[start]
+			}
+			if rows[key], current.keys = l.row, append(current.keys, key); current != previous {
+				current.lookups = append(current.lookups, l)
 			}
 		}
-		if err := cmp.Or(ctx.Err(), err); err != nil {
+	}
+	for start, next := range queries {
+		if err := f.runQuery(ctx, next, start, rows); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+func (f *finder) runQuery(
+	ctx context.Context,
+	q *query,
+	start refindex.Position,
+	rows map[refindex.Key]*row,
+) (err error) {
+	// An honest member has at most one block for all of its keys.
+	remainingCount := len(q.keys)
+	for page := (refindex.TagPage{End: start, HasMore: true}); page.HasMore && len(q.keys) > 0; {
+		if page, err = f.index.FindTags(ctx, q.keys, page.End); err != nil {
+			return err
+		}
+		if remainingCount -= len(page.Sources); remainingCount < 0 {
+			return f.runCachedLookups(ctx, q.lookups)
+		}
+		for _, source := range page.Sources {
+			stored, err := f.loader.load(source)
+			for i := 0; err == nil && i < len(stored.Header.Tags); i++ {
+				if answered := rows[refindex.GetTagKey(source.Creator, &stored.Header.Tags[i])]; answered != nil {
+					answered.answers, err = f.addSource(answered.proposal, answered.answers, source)
+				}
+			}
+			if err := cmp.Or(ctx.Err(), err); err != nil {
+				return err
+			}
+		}
+		// Without a fork, a member's further blocks all follow its first verdict.
+		q.keys = slices.DeleteFunc(q.keys, func(key refindex.Key) bool {
+			isOfMember := func(answer foundAnswer) bool { return answer.Block.Creator == key.GetMember() }
+			return page.HasMore && slices.ContainsFunc(rows[key].answers, isOfMember) && !f.view.HasForks(key.GetMember())
+		})
+	}
+	return nil
 }
 
 // runCachedLookups serves lookups among which a member has repeated a tag. It takes a query for each, but stops at a

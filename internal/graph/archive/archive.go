@@ -1,7 +1,7 @@
 // Package archive stores an organization's graph in an object store, in a form that depends on no node's log.
 //
-// The archive is a sequence of segments. Each is one upload of immutable objects: one with its tiles, and two copies
-// of each part of its metadata.
+// The archive is a sequence of segments. Each is one upload of immutable objects: one with its tiles, one with its
+// part of the index, and two copies of each part of its metadata.
 //
 //	checkpoint  the number of segments, and the hash of the catalog's root
 //	catalog     a tree of pages, with each child's hash and the sequences that it reaches
@@ -10,6 +10,7 @@
 //	stripe      consecutive groups of a segment, which a scan reads with one request
 //	tile        a stripe's ranges of one branch, up to maxTileBytes, which a lookup reads with one request
 //	group       causally closed ranges
+//	index       which tiles may have a reference or a tag
 //
 // The store is not trusted: every read is checked against a hash that leads to a checkpoint. The package reads no
 // clock, and starts goroutines only in Check and with Options.IsConcurrent. See journal/archive.md.
@@ -31,6 +32,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/lru"
 	"github.com/salvora/blocklace/internal/base/objectstore"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 const (
@@ -39,6 +41,8 @@ const (
 	DefaultCacheBytes = 64 << 20
 	// maxConcurrentCount bounds the requests of one call.
 	maxConcurrentCount = 16
+	// maxGapBytes of an object are read between two needed parts, which takes less time than a request.
+	maxGapBytes = 256 << 10
 	// maxDamageCount bounds Archive.damage. Later reads find the rest again.
 	maxDamageCount = 1024
 )
@@ -100,6 +104,8 @@ type Checkpoint struct {
 	// RewriteCount counts the uploads that have replaced segments.
 	RewriteCount uint32
 	root         Reference
+	// indexSeed is the ID of the archive's first upload.
+	indexSeed UploadID
 }
 
 // GetUpload returns the upload that has made the checkpoint.
@@ -112,6 +118,7 @@ func (c *Checkpoint) Code(codec *binenc.Codec) {
 	binenc.CodeNumber(codec, &c.SegmentCount, MaxSerial, "segment count")
 	binenc.CodeNumber(codec, &c.RewriteCount, math.MaxUint32, "rewrite count")
 	c.root.Code(codec)
+	codec.CodeArray(c.indexSeed[:])
 }
 
 // Encode returns the empty string for the empty archive.
@@ -151,6 +158,7 @@ type Archive struct {
 	ctx          context.Context
 	store        objectstore.Store
 	directory    string
+	owner        block.MemberID
 	isConcurrent bool
 
 	mu sync.Mutex
@@ -170,7 +178,9 @@ func GetDirectory(networkID block.Hash, member block.MemberID) string {
 type Options struct {
 	Store objectstore.Store
 	// Directory is a result of GetDirectory.
-	Directory  string
+	Directory string
+	// Owner is the organization.
+	Owner      block.MemberID
 	CacheBytes int
 	// IsConcurrent lets one call make several requests at once, on goroutines.
 	IsConcurrent bool
@@ -179,8 +189,9 @@ type Options struct {
 // New makes no request. All requests end with ctx.
 func New(ctx context.Context, options Options) *Archive {
 	return &Archive{
-		ctx: ctx, store: options.Store, directory: options.Directory, isConcurrent: options.IsConcurrent,
-		cache: lru.New[block.Hash, any](options.CacheBytes, nil), damage: map[uint32]struct{}{},
+		ctx: ctx, store: options.Store, directory: options.Directory, owner: options.Owner,
+		isConcurrent: options.IsConcurrent,
+		cache:        lru.New[block.Hash, any](options.CacheBytes, nil), damage: map[uint32]struct{}{},
 	}
 }
 
@@ -234,6 +245,35 @@ func (a *Archive) checkHash(upload Upload, suffix string, offset int, data []byt
 	}
 	a.ReportDamage(upload.Serial)
 	return fmt.Errorf("%w: %s has wrong bytes from offset %d", ErrDamaged, a.getName(upload, suffix), offset)
+}
+
+// readExtents passes the checked content of each of extents, which are in order, to use. Nearby ones share a request
+// and its memory. Calls of use can overlap.
+func (a *Archive) readExtents(
+	upload Upload,
+	suffix string,
+	extents []extent,
+	use func(index int, data []byte) error,
+) error {
+	var starts []int
+	for index, next := range extents {
+		if index == 0 || next.offset-extents[index-1].offset-extents[index-1].length > maxGapBytes {
+			starts = append(starts, index)
+		}
+	}
+	starts = append(starts, len(extents))
+	return a.runEach(len(starts)-1, func(batch int) error {
+		first, last := extents[starts[batch]], extents[starts[batch+1]-1]
+		data, err := a.readBytes(upload, suffix, first.offset, last.offset+last.length-first.offset)
+		for index := starts[batch]; index < starts[batch+1] && err == nil; index++ {
+			yield.ToPoller()
+			content := data[extents[index].offset-first.offset:][:extents[index].length]
+			if err = a.checkHash(upload, suffix, extents[index].offset, content, extents[index].hash); err == nil {
+				err = use(index, content)
+			}
+		}
+		return err
+	})
 }
 
 func (a *Archive) readCopy(part Reference, copyIndex int) ([]byte, error) {

@@ -140,7 +140,7 @@ func TestVerificationReadsEveryByteOfAnUpload(t *testing.T) {
 	if must(
 		0,
 		errors.Join(a.Verify(segment.Checkpoint), segment.Delete()),
-	); len(names) != 7 ||
+	); len(names) != 8 ||
 		len(a.Objects.ListAll()) > 0 {
 		t.Errorf("the upload has the objects %v, and %v after its deletion", names, a.Objects.ListAll())
 	}
@@ -236,6 +236,7 @@ func storeTraffic(
 	consortium *testnetwork.Network,
 	rangeBlocks int,
 	referenceShare float64,
+	tagCount int,
 ) *blockstore.Store {
 	store, random := must(blockstore.Open(a.NewStoreOptions(0))), rand.New(rand.NewPCG(1, 1))
 	var chains []*testnetwork.Chain
@@ -252,6 +253,9 @@ func storeTraffic(
 		for _, chain := range chains {
 			for index := range rangeBlocks {
 				header := block.Header{Commitment: block.Hash{1}}
+				for range tagCount {
+					header.Tags = append(header.Tags, getTag(random.Uint64()))
+				}
 				if index == 0 {
 					header.Pointers = slices.Concat(drawPointer(chain, block.PointerTip), drawPointer(chain, block.PointerTip))
 					header.Pointers = slices.CompactFunc(header.Pointers, func(a, b block.Pointer) bool { return a.ID == b.ID })
@@ -277,10 +281,11 @@ func BenchmarkSegment(b *testing.B) {
 		name           string
 		rangeBlocks    int
 		referenceShare float64
-	}{{"peak", 12, 0.1}, {"short ranges", 3, 0.1}, {"published alone", 1, 0}} {
+		tagCount       int
+	}{{"peak", 12, 0.1, 0}, {"tagged peak", 12, 0.1, 1}, {"short ranges", 3, 0.1, 0}, {"published alone", 1, 0, 0}} {
 		b.Run(traffic.name, func(b *testing.B) {
 			a := testgraph.NewArchive(consortium.Roster)
-			store := storeTraffic(a, consortium, traffic.rangeBlocks, traffic.referenceShare)
+			store := storeTraffic(a, consortium, traffic.rangeBlocks, traffic.referenceShare, traffic.tagCount)
 			var segment *archive.Segment
 			write := func() {
 				writer := must(store.NewArchiveWriter(a.Checkpoint, archive.Upload{Serial: 1}, consortium.Roster.Settings()))

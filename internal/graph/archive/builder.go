@@ -43,6 +43,13 @@ type Builder struct {
 	tiles            []byte
 	droppedBytes     int
 	cost, stripeCost int
+	// postings are those of the tileCount encoded tiles.
+	indexSeed UploadID
+	hasher    *keyHasher
+	postings  []posting
+	tileCount uint32
+	// storedIndex is set by a verification.
+	storedIndex *indexDirectory
 }
 
 type openSpan struct {
@@ -64,7 +71,10 @@ func (r Reader) NewBuilder(upload Upload) (*Builder, error) {
 		spans: map[BranchKey]*openSpan{}, forkBlocks: forkBlocks{}, edges: map[[2]BranchKey]uint64{},
 		next: GetPosition(upload.Serial, 0),
 	}
-	b.state.Serial = upload.Serial
+	if b.indexSeed = r.indexSeed; r.SegmentCount == 0 {
+		b.indexSeed = upload.ID
+	}
+	b.state.Serial, b.hasher = upload.Serial, newKeyHasher(b.indexSeed)
 	for _, chain := range previous.Chains {
 		b.hasForks = b.hasForks || len(chain.Branches) > 1
 		for number := range chain.Branches {
@@ -215,14 +225,20 @@ func (b *Builder) EndStripe() {
 	for i := range b.stripe {
 		entry, rest := &b.stripe[i], b.stripe[i+1:]
 		b.tiles = entry.appendEncoding(b.tiles)
+		for _, key := range b.base.archive.iterateKeys(&entry.Range) {
+			b.postings = append(b.postings, newPosting(b.hasher.computeFingerprint(key), b.tileCount))
+		}
 		data := b.tiles[start:]
 		if len(rest) > 0 && rest[0].GetBranchKey() == entry.GetBranchKey() &&
 			len(data)+rest[0].EncodedSize() <= maxTileBytes {
 			continue
 		}
 		yield.ToPoller()
-		stripe.Tiles = append(stripe.Tiles,
-			Tile{entry.GetBranchKey(), first, entry.Last(), b.droppedBytes + start, len(data), sha256.Sum256(data)})
+		stored := extent{b.droppedBytes + start, len(data), sha256.Sum256(data)}
+		stripe.Tiles, b.tileCount = append(
+			stripe.Tiles,
+			Tile{entry.GetBranchKey(), first, entry.Last(), stored},
+		), b.tileCount+1
 		if start = len(b.tiles); len(rest) > 0 {
 			first = rest[0].First
 		}
@@ -267,15 +283,16 @@ func (b *Builder) completeManifest() error {
 
 // Segment is the objects of an upload, and the checkpoint that includes them.
 type Segment struct {
-	Checkpoint Checkpoint
-	archive    *Archive
-	tiles      []byte
-	parts      []Reference
+	Checkpoint   Checkpoint
+	archive      *Archive
+	tiles, index []byte
+	parts        []Reference
 	// encodings has the content of each part.
 	encodings [][]byte
 }
 
-// Finish returns the segment as the last one. The base's segments from its serial on are dropped.
+// Finish returns the segment as the last one. The base's segments from its serial on are dropped. It may
+// be repeated after ErrUnavailable.
 func (b *Builder) Finish() (*Segment, error) { return b.finish(b.state.Serial) }
 
 // FinishRepair returns the segment in place of the base's one with its serial, which must have the same blocks.
@@ -296,6 +313,10 @@ func (b *Builder) finish(segmentCount uint32) (*Segment, error) {
 		return nil, err
 	}
 	s := &Segment{Checkpoint: b.base.Checkpoint, archive: b.base.archive, tiles: b.tiles}
+	var directory extent
+	if s.index, directory, err = b.encodeIndex(b.storedIndex); err != nil {
+		return nil, err
+	}
 	addPart := func(encoding []byte) Reference {
 		part := Reference{b.manifest.Upload, len(s.parts), len(encoding), sha256.Sum256(encoding)}
 		s.parts, s.encodings = append(s.parts, part), append(s.encodings, encoding)
@@ -307,12 +328,12 @@ func (b *Builder) finish(segmentCount uint32) (*Segment, error) {
 	}
 	update := catalogUpdate{
 		base: b.base, segmentCount: segmentCount, addPart: addPart,
-		manifest: child{addPart(encode(b.manifest.code)), listSequences(b.manifest.Heads)},
+		manifest: child{addPart(encode(b.manifest.code)), listSequences(b.manifest.Heads), directory},
 	}
 	if b.state.Serial <= b.base.SegmentCount {
 		s.Checkpoint.RewriteCount++
 	}
-	s.Checkpoint.SegmentCount = segmentCount
+	s.Checkpoint.SegmentCount, s.Checkpoint.indexSeed = segmentCount, b.indexSeed
 	s.Checkpoint.root, err = update.apply()
 	return s, err
 }
@@ -326,28 +347,37 @@ func (b *Builder) compareState(r Reader) error {
 	return err
 }
 
+// listSuffixes names the objects: the tiles, the index, and the copies of each part.
+func (s *Segment) listSuffixes() []string {
+	suffixes := []string{tilesSuffix, indexSuffix}
+	for _, part := range s.parts {
+		for copyIndex := range copyCount {
+			suffixes = append(suffixes, part.getSuffix(copyIndex))
+		}
+	}
+	return suffixes
+}
+
 // Store writes the objects. It may be repeated.
 func (s *Segment) Store() error {
-	return s.archive.runEach(1+len(s.parts)*copyCount, func(index int) error {
-		if index == 0 {
-			return s.archive.write(s.Checkpoint.GetUpload(), tilesSuffix, s.tiles)
-		}
-		part := s.parts[(index-1)/copyCount]
-		return s.archive.write(part.Upload, part.getSuffix(index%copyCount), s.encodings[part.index])
+	suffixes, contents := s.listSuffixes(), [][]byte{s.tiles, s.index}
+	for _, encoding := range s.encodings {
+		contents = append(contents, slices.Repeat([][]byte{encoding}, copyCount)...)
+	}
+	return s.archive.runEach(len(suffixes), func(index int) error {
+		return s.archive.write(s.Checkpoint.GetUpload(), suffixes[index], contents[index])
 	})
 }
 
 // Release frees the content. Only Delete may follow.
-func (s *Segment) Release() { s.tiles, s.encodings = nil, nil }
+func (s *Segment) Release() { s.tiles, s.index, s.encodings = nil, nil, nil }
 
 // Delete removes the objects. No checkpoint may have included them, or ever include them.
 func (s *Segment) Delete() error {
-	a, upload := s.archive, s.Checkpoint.GetUpload()
-	err := a.store.Delete(a.ctx, a.getName(upload, tilesSuffix))
-	for _, part := range s.parts {
-		for copyIndex := 0; copyIndex < copyCount && err == nil; copyIndex++ {
-			err = a.store.Delete(a.ctx, a.getName(upload, part.getSuffix(copyIndex)))
+	for _, suffix := range s.listSuffixes() {
+		if err := s.archive.store.Delete(s.archive.ctx, s.archive.getName(s.Checkpoint.GetUpload(), suffix)); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

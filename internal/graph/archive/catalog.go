@@ -36,6 +36,8 @@ func listSequences(heads []block.ID) (s Sequences) {
 type child struct {
 	part Reference
 	Sequences
+	// index is the directory of a manifest's upload.
+	index extent
 }
 
 // page is immutable. It is stored as the creators of its last child, and each child's growth per creator.
@@ -50,6 +52,7 @@ func (p *page) code(c *binenc.Codec) {
 	reached := make([]uint64, len(creators))
 	binenc.CodeList(c, &p.children, 1<<fanOutBits, func(next *child) {
 		next.part.Code(c)
+		next.index.code(c)
 		for i, creator := range creators {
 			var growth uint64
 			if !c.IsDecoding {
@@ -155,7 +158,7 @@ func (u *catalogUpdate) apply() (Reference, error) {
 			return Reference{}, err
 		}
 		if children = root.children; baseHeight < height {
-			children = []child{{u.base.root, children[len(children)-1].Sequences}}
+			children = []child{{part: u.base.root, Sequences: children[len(children)-1].Sequences}}
 		}
 	}
 	root, err := u.writePage(children, height)
@@ -181,5 +184,6 @@ func (u *catalogUpdate) writePage(children []child, level int) (_ child, err err
 	if serial < u.segmentCount {
 		written.children = append(written.children, children[index+1:]...)
 	}
-	return child{u.addPart(encode(written.code)), written.children[len(written.children)-1].Sequences}, nil
+	last := written.children[len(written.children)-1]
+	return child{part: u.addPart(encode(written.code)), Sequences: last.Sequences}, nil
 }

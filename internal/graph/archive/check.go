@@ -15,6 +15,9 @@ import (
 // maxProblemCount bounds a CheckReport.
 const maxProblemCount = 1000
 
+// readBackStripeCount stripes are read at once, which bounds the memory of ReadBack.
+const readBackStripeCount = 3
+
 // CheckReport is the progress or the result of Check.
 type CheckReport struct {
 	// SegmentCount and BlockCount count what has been examined.
@@ -77,6 +80,9 @@ func (r Reader) checkSegment(ctx context.Context, serial uint32, members *roster
 	if err == nil {
 		err = v.compareManifest()
 	}
+	if err == nil {
+		err = r.scrubIndex(serial)
+	}
 	if err != nil {
 		return v.blockCount, err
 	}
@@ -101,7 +107,8 @@ func (r Reader) listMetadata(serial uint32) ([]Reference, error) {
 	return append(path, located.part, manifest.chainsPart), nil
 }
 
-// ReadBack reads a segment past the cache, and checks the hashes of its tiles and of one copy of its metadata.
+// ReadBack reads a segment past the cache, and checks the hashes of its tiles, its index and one copy of
+// its metadata.
 func (r Reader) ReadBack(serial uint32) error {
 	parts, err := r.listMetadata(serial)
 	if err == nil {
@@ -110,8 +117,15 @@ func (r Reader) ReadBack(serial uint32) error {
 			return err
 		})
 	}
-	for index, hasMore := 0, err == nil; hasMore; index++ {
-		hasMore, err = r.ScrubStripe(serial, index)
+	if err != nil {
+		return err
+	}
+	manifest, err := r.LoadManifest(serial)
+	for first := 0; err == nil && first <= len(manifest.Stripes); first += readBackStripeCount {
+		err = r.archive.runEach(min(readBackStripeCount, len(manifest.Stripes)+1-first), func(index int) error {
+			_, err := r.ScrubStripe(serial, first+index)
+			return err
+		})
 	}
 	return err
 }
@@ -140,12 +154,16 @@ func (r Reader) ScrubMetadata(serial uint32) (isRepaired bool, _ error) {
 	return isRepaired, nil
 }
 
-// ScrubStripe checks the hashes of a segment's stripe at index, and reports whether there is another.
+// ScrubStripe checks the hashes of a segment's stripe at index, and reports whether there is another. The
+// segment's index counts as the last.
 func (r Reader) ScrubStripe(serial uint32, index int) (hasMore bool, _ error) {
 	manifest, err := r.LoadManifest(serial)
-	if err != nil || index >= len(manifest.Stripes) {
+	if err != nil {
 		return false, err
 	}
+	if index >= len(manifest.Stripes) {
+		return false, r.scrubIndex(serial)
+	}
 	_, err = r.ReadStripes(manifest, manifest.Stripes[index:][:1], SelectAll)
-	return err == nil && index+1 < len(manifest.Stripes), err
+	return err == nil, err
 }

@@ -63,9 +63,8 @@ type Stripe struct {
 // Tile is consecutive entries of one branch.
 type Tile struct {
 	BranchKey
-	First, Last    uint64
-	offset, length int
-	hash           block.Hash
+	First, Last uint64
+	extent
 }
 
 func (m *Manifest) code(c *binenc.Codec) {
@@ -92,8 +91,7 @@ func (m *Manifest) code(c *binenc.Codec) {
 			c.CodeInteger(&tile.First)
 			laterCount := tile.Last - tile.First
 			c.CodeInteger(&laterCount)
-			binenc.CodeNumber(c, &tile.length, math.MaxInt32, "tile length")
-			c.CodeArray(tile.hash[:])
+			tile.extent.code(c)
 			if c.IsDecoding {
 				tile.Last, tile.offset = tile.First+laterCount, offset
 			}

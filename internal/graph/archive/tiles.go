@@ -10,14 +10,11 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 const (
 	// MaxPrefetchCount blocks in different segments, with their manifests, fit the cache.
 	MaxPrefetchCount = 64
-	// maxTileGapBytes of other tiles are read between two needed ones, which takes less time than a request.
-	maxTileGapBytes = 256 << 10
 	// A lookup reads its whole stripe if denseMissCount of the last recentMissCount misses were in it.
 	denseMissCount, recentMissCount = 3, 8
 	// cachedEntryBytes is the memory of an entry besides its bodies.
@@ -33,47 +30,30 @@ func getCacheKey(manifest *Manifest, tile *Tile) block.Hash {
 // without usesCache its memory.
 func (r Reader) readTiles(manifest *Manifest, tiles []*Tile, usesCache bool) ([][]Entry, error) {
 	entries := make([][]Entry, len(tiles))
-	var batches [][]int
-	end := 0
+	var missing []extent
+	var missingIndexes []int
 	for index, tile := range tiles {
 		if usesCache {
-			if entries[index], _ = r.archive.findCached(getCacheKey(manifest, tile)).([]Entry); entries[index] != nil {
-				continue
-			}
+			entries[index], _ = r.archive.findCached(getCacheKey(manifest, tile)).([]Entry)
 		}
-		if len(batches) == 0 || tile.offset-end > maxTileGapBytes {
-			batches = append(batches, nil)
+		if entries[index] == nil {
+			missing, missingIndexes = append(missing, tile.extent), append(missingIndexes, index)
 		}
-		batches[len(batches)-1], end = append(batches[len(batches)-1], index), tile.offset+tile.length
 	}
-	if r.IsCacheOnly && len(batches) > 0 {
+	if r.IsCacheOnly && len(missing) > 0 {
 		return nil, ErrNotCached
 	}
-	return entries, r.archive.runEach(len(batches), func(batchIndex int) error {
-		batch := batches[batchIndex]
-		start, last := tiles[batch[0]].offset, tiles[batch[len(batch)-1]]
-		data, err := r.archive.readBytes(manifest.Upload, tilesSuffix, start, last.offset+last.length-start)
-		for i := 0; i < len(batch) && err == nil; i++ {
-			tile := tiles[batch[i]]
-			entries[batch[i]], err = r.decodeTile(manifest, tile, data[tile.offset-start:][:tile.length], usesCache)
+	return entries, r.archive.readExtents(manifest.Upload, tilesSuffix, missing, func(i int, data []byte) error {
+		if usesCache {
+			data = bytes.Clone(data)
+		}
+		tile := tiles[missingIndexes[i]]
+		decoded, err := appendEntries(nil, manifest.Serial, tile, data)
+		if entries[missingIndexes[i]] = decoded; usesCache && err == nil {
+			r.archive.addCached(getCacheKey(manifest, tile), decoded, len(data)+len(decoded)*cachedEntryBytes)
 		}
 		return err
 	})
-}
-
-func (r Reader) decodeTile(manifest *Manifest, tile *Tile, data []byte, usesCache bool) ([]Entry, error) {
-	yield.ToPoller()
-	if err := r.archive.checkHash(manifest.Upload, tilesSuffix, tile.offset, data, tile.hash); err != nil {
-		return nil, err
-	}
-	if usesCache {
-		data = bytes.Clone(data)
-	}
-	entries, err := appendEntries(nil, manifest.Serial, tile, data)
-	if usesCache && err == nil {
-		r.archive.addCached(getCacheKey(manifest, tile), entries, len(data)+len(entries)*cachedEntryBytes)
-	}
-	return entries, err
 }
 
 func selectTiles(stripes []Stripe, isSelected func(*Tile) bool) (tiles []*Tile) {
@@ -101,7 +81,11 @@ func (s *Stripe) CountBytes(isSelected func(*Tile) bool) (byteCount int) {
 // ReadStripes returns the entries of the selected tiles in consecutive stripes of manifest. They are sorted by
 // position, and each follows its parent. The caller must not modify their slices.
 func (r Reader) ReadStripes(manifest *Manifest, stripes []Stripe, isSelected func(*Tile) bool) ([]Entry, error) {
-	byTile, err := r.readTiles(manifest, selectTiles(stripes, isSelected), r.IsRepetitive)
+	return r.readSortedEntries(manifest, selectTiles(stripes, isSelected), r.IsRepetitive)
+}
+
+func (r Reader) readSortedEntries(manifest *Manifest, tiles []*Tile, usesCache bool) ([]Entry, error) {
+	byTile, err := r.readTiles(manifest, tiles, usesCache)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -57,7 +58,11 @@ func (r Reader) startVerification(
 	if v.state, err = stored.LoadState(serial); err != nil {
 		return nil, err
 	}
-	v.builder, err = r.NewBuilder(Upload{serial, v.manifest.ID})
+	if v.builder, err = r.NewBuilder(Upload{serial, v.manifest.ID}); err != nil {
+		return nil, err
+	}
+	index, err := stored.loadIndex(serial, false)
+	v.builder.storedIndex = index.indexDirectory
 	return v, err
 }
 
@@ -199,10 +204,10 @@ func (v *Verification) compareManifest() error {
 	if sha256.Sum256(encode(rebuilt.code)) != part.hash || slices.ContainsFunc(rebuilt.Heads, hasOtherSequence) {
 		return fmt.Errorf("%w: the manifest of segment %d does not describe its blocks", ErrInvalid, rebuilt.Serial)
 	}
-	return v.builder.compareState(v.stored)
+	return cmp.Or(v.builder.compareState(v.stored), v.builder.compareOwnRun(v.builder.storedIndex))
 }
 
-// Complete follows the last Advance. It checks the checkpoint, and both copies of all the upload's metadata.
+// Complete follows the last Advance. It checks the checkpoint, the index, and both copies of all the upload's metadata.
 func (v *Verification) Complete() error {
 	serial, segmentCount := v.builder.state.Serial, v.stored.SegmentCount
 	if segmentCount != serial && segmentCount != v.builder.base.SegmentCount {
@@ -214,6 +219,9 @@ func (v *Verification) Complete() error {
 	}
 	if rebuilt.Checkpoint != v.stored.Checkpoint {
 		return fmt.Errorf("%w: the checkpoint does not follow from the blocks of segment %d", ErrInvalid, serial)
+	}
+	if err := v.stored.scrubIndex(serial); err != nil {
+		return err
 	}
 	return v.stored.archive.checkCopies(rebuilt.parts...)
 }

@@ -23,6 +23,7 @@ const (
 type ArchiveWriter struct {
 	scanner *Scanner
 	*segmentEncoder
+	isFull bool
 }
 
 // segmentEncoder joins causally closed groups into larger ones, merges each branch's ranges within those, and passes
@@ -77,12 +78,15 @@ func (s *Store) NewArchiveWriter(
 		return nil, ErrNotFound
 	}
 	scanner, err := s.Durable().Scan(heads)
-	return &ArchiveWriter{scanner, newSegmentEncoder(builder, settings, int(s.segmentBytes))}, err
+	return &ArchiveWriter{scanner: scanner, segmentEncoder: newSegmentEncoder(builder, settings, int(s.segmentBytes))}, err
 }
 
 // Advance copies up to one group, and returns the segment once it is full. At the current end of the log it returns
-// io.EOF, and may be called again. After a segment or another error, the writer must be discarded.
+// io.EOF, and may be called again. After a segment, or another error unless IsFull, the writer must be discarded.
 func (w *ArchiveWriter) Advance() (*archive.Segment, error) {
+	if w.isFull {
+		return w.builder.Finish()
+	}
 	for {
 		yield.ToPoller()
 		next, err := w.scanner.Peek()
@@ -100,11 +104,13 @@ func (w *ArchiveWriter) Advance() (*archive.Segment, error) {
 	if err := w.endGroup(); err != nil {
 		return nil, err
 	}
-	if segmentCost, _ := w.builder.GetCosts(); segmentCost >= w.segmentBytes || !w.builder.HasRoom() {
-		return w.builder.Finish()
-	}
+	segmentCost, _ := w.builder.GetCosts()
+	w.isFull = segmentCost >= w.segmentBytes || !w.builder.HasRoom()
 	return nil, nil
 }
+
+// IsFull reports that only the segment's index and metadata remain to be built, which needs the object store.
+func (w *ArchiveWriter) IsFull() bool { return w.isFull }
 
 func (w *segmentEncoder) hasRoomFor(next *Group) bool {
 	cost := w.groupCost

@@ -55,7 +55,8 @@ func (s *Store) isOutsideWindow(first uint32, windowBytes int64) bool {
 		return false
 	}
 	// The pinned heads take up to a 64th.
-	for windowBytes -= 2*s.segmentBytes + windowBytes/64; number >= first && windowBytes >= 0; number-- {
+	windowBytes -= 2*s.segmentBytes + windowBytes/64 + min(s.indexBytes.Load(), windowBytes/2)
+	for ; number >= first && windowBytes >= 0; number-- {
 		for _, kind := range []fileKind{logFile, packFile, indexFile, manifestFile} {
 			if info, err := s.files.fs.Stat(s.files.getPath(fileID{number, kind})); err == nil {
 				windowBytes -= info.Size()

@@ -63,6 +63,8 @@ type Options struct {
 	Directory string
 	// Archive, unless it is nil, is the organization's archive. See RaiseFloor.
 	Archive *archive.Archive
+	// WindowBytes is what RaiseFloor will usually be given.
+	WindowBytes int64
 	// ArchiveDirectory, if set, receives the logs of sealed segments, except for the newest LocalBytes.
 	ArchiveDirectory string
 	LocalBytes       int64
@@ -96,6 +98,8 @@ type Store struct {
 	networkID           block.Hash
 	segmentBytes        int64
 	localBytes          int64
+	windowBytes         int64
+	indexBytes          atomic.Int64
 	logger              *slog.Logger
 	onProblem           func(string)
 	runArchiveLookup    func(lookup func()) (isDone bool)
@@ -184,6 +188,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Archive == nil {
+		options.WindowBytes = 0
 		options.Archive = archive.New(context.Background(), archive.Options{Store: missingStore{}})
 	}
 	s := &Store{
@@ -194,6 +199,7 @@ func Open(options Options) (*Store, error) {
 		networkID:        options.NetworkID,
 		segmentBytes:     options.SegmentBytes,
 		localBytes:       options.LocalBytes,
+		windowBytes:      options.WindowBytes,
 		logger:           options.Logger,
 		onProblem:        options.onProblem,
 		runArchiveLookup: options.RunArchiveLookup,

@@ -39,7 +39,7 @@ func newReferenceQuery(index *refindex.Index, start Cursor) *referenceQuery {
 func (q *referenceQuery) getHint() IndexHint {
 	hint := IndexHint{q.page.Generation, q.page.NextOrdinal}
 	if len(q.page.Matches) > 0 {
-		hint.Ordinal = min(hint.Ordinal, q.page.Matches[0].Ordinal)
+		hint.Ordinal = q.page.Matches[0].Ordinal
 	}
 	return hint
 }
@@ -83,13 +83,19 @@ func (r *Reader) loadCandidates(ctx context.Context) error {
 	query, key := r.references, refindex.GetReferenceKey(*r.filter.References)
 	_, query.pageEnd = r.view.GetDigest(nil)
 	page, err := query.index.Find(ctx, key, query.page.NextOrdinal, candidateCount)
-	if err == nil && page.Generation != query.page.Generation && query.page.NextOrdinal > 0 {
-		// The ordinals are those of another index, so start again and skip what is passed.
-		query.start, query.startOptions = nil, new(r.progress.getScanOptions(nil))
+	// The ordinals may be those of another index.
+	isRestarted := err == nil && page.Generation != query.page.Generation && query.page.NextOrdinal > 0
+	if isRestarted {
 		page, err = query.index.Find(ctx, key, 0, candidateCount)
 	}
+	if err != nil {
+		return err
+	}
+	if isRestarted || page.IsArchived || query.page.IsArchived { // Skip what is passed.
+		query.start, query.startOptions = nil, new(r.progress.getScanOptions(nil))
+	}
 	query.page = page
-	return err
+	return nil
 }
 
 // loadCandidate passes and returns a block that the index lists, unless the filter or the cursor omits it.

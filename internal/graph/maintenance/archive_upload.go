@@ -156,7 +156,9 @@ func (u *uploader) findRewindSerial(base archive.Checkpoint) uint32 {
 
 func (u *uploader) advanceWriter() {
 	writer := u.writer
-	u.writer = nil // An error discards it.
+	if !writer.IsFull() {
+		u.writer = nil // An error discards it.
+	}
 	var segment *archive.Segment
 	var isAtEnd bool
 	u.runJob(&u.jobs, func() (err error) {
@@ -167,7 +169,7 @@ func (u *uploader) advanceWriter() {
 		return err
 	}, func() {
 		if segment != nil {
-			u.candidate = &candidate{Segment: segment}
+			u.writer, u.candidate = nil, &candidate{Segment: segment}
 		} else {
 			u.writer = writer
 		}

@@ -15,7 +15,7 @@ import (
 func Check(fileSystem vfs.FS, path string) (err error) {
 	t := &table{directory: directory{fs: fileSystem, path: path}, mainSources: map[block.MemberID]block.ID{}}
 	data, err := durable.ReadFile(fileSystem, t.directory.getPath(checkpointName))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && hasValidChecksum(data, 0) && data[0] != checkpointVersion {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && hasValidChecksum(data, 0) && !isKnownVersion(data[0]) {
 		return nil
 	} else if err != nil {
 		return err

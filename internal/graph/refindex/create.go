@@ -34,7 +34,7 @@ func Create(fileSystem vfs.FS, directory string, heads block.Frontier, runs []Ru
 			return err
 		}
 	}
-	return t.writeCheckpoint(t.files, heads, nil)
+	return t.writeCheckpoint(t.start, t.files, heads, nil)
 }
 
 // ListMergedSizes returns the entry counts of the files, oldest first, that flushes and merges make of entryCount entries.

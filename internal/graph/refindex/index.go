@@ -1,7 +1,7 @@
 // Package refindex finds the stored blocks that carry a 16-byte key, such as those that reference a given block.
 //
 // An index follows the durable log off the path of incoming blocks. It is a log-structured merge table, and is rebuilt
-// from the log if any of its files is lost or corrupt.
+// from the log if any of its files is lost or corrupt. It leaves the blocks below the store's floor to the archive's index.
 package refindex
 
 import (
@@ -12,11 +12,13 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/base/lru"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
@@ -81,11 +83,16 @@ type Index struct {
 	stop               context.CancelFunc
 	worker             sync.WaitGroup
 	writer             writer
+	past               pastFinder
+	// localStart has the openingID and the first ordinal of the last table. It changes under mutex.
+	localStart atomic.Pointer[Position]
 
 	mutex sync.Mutex
 	// table is nil after it failed to open. Unless discardCause is nil, the writer has yet to replace it by an empty one.
 	table        *table
 	discardCause error
+	// base is where an empty table starts.
+	base blockstore.ArchivedPart
 	// heads ends the indexed blocks, except for those in mainAdvances. Both are always at the end of a group.
 	heads            blockorder.HeadSet
 	mainAdvances     map[block.MemberID]*mainAdvance
@@ -106,6 +113,9 @@ func Open(options Options) *Index {
 	ctx, stop := context.WithCancel(context.Background())
 	options.Logger = options.Logger.With("index", filepath.Base(options.Directory))
 	x := &Index{options: options, maxMemtableEntries: defaultMaxMemtableEntries, stop: stop}
+	x.past = pastFinder{view: options.View, bounds: lru.New[chainPair, pastBound](cachedBoundCount, nil)}
+	x.base = options.View.GetArchivedPart()
+	x.localStart.Store(&Position{})
 	_, x.initialEnd = options.View.GetFrontierAndEnd()
 	// Once the store has fetched lost blocks again, the next start could not tell that the index is stale.
 	if err := x.load(); err != nil {
@@ -330,14 +340,26 @@ func (x *Index) load() error {
 			return err
 		}
 	}
+	if loaded, err = x.skipArchivedBlocks(loaded); err != nil {
+		return err
+	}
 	x.scanner, x.mainAdvances = nil, map[block.MemberID]*mainAdvance{}
 	x.table, x.heads, x.lastSave = loaded, blockorder.NewHeadSet(loaded.savedHeads), time.Now()
+	x.localStart.Store(&Position{loaded.openingID, loaded.first})
+	x.reportSize()
 	return nil
 }
 
 // checkTable fails if a table covers blocks that the log lacked or held on other branches when it was opened, as after
 // a restore from a backup.
 func (x *Index) checkTable(loaded *table) error {
+	if count := x.base.CountBlocks(); count < loaded.archivedBlockCount {
+		return fmt.Errorf(
+			"it lacks entries of %d archived blocks, but only %d are archived",
+			loaded.archivedBlockCount,
+			count,
+		)
+	}
 	for _, head := range loaded.savedHeads {
 		wasHeld, err := x.options.View.IsStoredBefore(head, x.initialEnd)
 		if err == nil && !wasHeld {
@@ -349,6 +371,9 @@ func (x *Index) checkTable(loaded *table) error {
 	}
 	for _, source := range loaded.savedMainSources {
 		// The heads imply that source is held. Only a lookup that finds it on no fork branch needs the archive.
+		if !x.options.View.HasForks(source.Creator) {
+			continue
+		}
 		if _, err := x.options.View.Contains(source); errors.Is(err, blockstore.ErrArchiveUnavailable) {
 			continue
 		}

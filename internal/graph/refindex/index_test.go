@@ -3,6 +3,7 @@ package refindex
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -158,7 +159,7 @@ func TestBacklogAndMergesWaitForSpace(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if selectMerge(index.table.files, nil, func(uint64) bool { return true }) == nil ||
+	if selectMerge(index.table.files, nil, math.MaxUint64, func(uint64) bool { return true }) == nil ||
 		len(index.table.files) < 2*mergeFactor {
 		t.Errorf("the index has %d files, expected no merge without space", len(index.table.files))
 	}

@@ -1,7 +1,6 @@
 package refindex
 
 import (
-	"math"
 	"slices"
 )
 
@@ -29,8 +28,12 @@ func startMerge(sources []*sortedFile) (*merge, error) {
 
 // selectMerge returns the oldest consecutive files that should be merged beside the open merges, or nil. Merging whenever
 // a file is small next to its successors keeps both the file count and the rewrites per entry logarithmic.
-func selectMerge(files []*sortedFile, open []*merge, hasSpace func(entryCount uint64) bool) []*sortedFile {
-	maxEntryCount := uint64(math.MaxUint64)
+func selectMerge(
+	files []*sortedFile,
+	open []*merge,
+	maxEntryCount uint64,
+	hasSpace func(entryCount uint64) bool,
+) []*sortedFile {
 	for _, m := range open {
 		maxEntryCount = min(maxEntryCount, m.created.countEntries()/concurrentMergeFactor)
 	}

@@ -1,6 +1,7 @@
 package refindex
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/salvora/blocklace/block"
@@ -23,13 +24,43 @@ type Page struct {
 	// Generation changes when the index is rebuilt or opened, which invalidates all ordinals. The files may have been
 	// rolled back or copied, and their log may since have received the same blocks in another order.
 	Generation uint64
+	// IsArchived means that the page can repeat matches of earlier pages, and the next one those of this one.
+	IsArchived bool
 }
 
 // Find returns, in causal order, up to limit blocks that have key and an ordinal of at least firstOrdinal. Its time and
 // memory follow limit, not the number of blocks with that key.
 func (x *Index) Find(ctx context.Context, key Key, firstOrdinal uint64, limit int) (page Page, err error) {
+	isArchived, generation := false, uint64(0)
+	for page = (Page{NextOrdinal: firstOrdinal, HasMore: true}); page.HasMore && len(page.Matches) == 0 && err == nil; {
+		ordinal := page.NextOrdinal
+		var b *boundary
+		if page, b, err = x.findLocalReferences(ctx, key, ordinal, limit); b != nil && err == nil {
+			page, err = x.findArchivedReferences(ctx, b, key, ordinal, limit)
+		}
+		if generation = cmp.Or(generation, page.Generation); generation != page.Generation {
+			err = cmp.Or(err, ErrBehind)
+		}
+		isArchived = isArchived || page.IsArchived
+	}
+	page.IsArchived = isArchived
+	return page, err
+}
+
+// findLocalReferences returns a boundary instead of a page if the archive comes first.
+func (x *Index) findLocalReferences(
+	ctx context.Context,
+	key Key,
+	firstOrdinal uint64,
+	limit int,
+) (page Page, archived *boundary, err error) {
 	err = x.query(ctx, func() error {
-		page = Page{Generation: x.table.openingID, NextOrdinal: x.table.active.getEnd()}
+		b := x.getBoundary()
+		if b.needsArchive(firstOrdinal) {
+			archived = new(b)
+			return nil
+		}
+		page = Page{Generation: b.local.generation, NextOrdinal: x.table.active.getEnd()}
 		return x.table.visitKeys([]Key{key}, firstOrdinal, func(e *entry) bool {
 			count := len(page.Matches)
 			switch {
@@ -44,7 +75,7 @@ func (x *Index) Find(ctx context.Context, key Key, firstOrdinal uint64, limit in
 			return !page.HasMore
 		})
 	})
-	return page, err
+	return page, archived, err
 }
 
 // CompleteSource adds the hash that a Match omits for a block on a main branch.

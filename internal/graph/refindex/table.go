@@ -20,17 +20,29 @@ import (
 const (
 	// The checkpoint file names the sorted files and the blocks that they cover:
 	//
-	//	version | generation | file count | each file's end ordinal | frontier | frontier of the main sources | CRC-32C
+	//	version | generation | [start] | file count | each file's end ordinal | frontier | frontier of the main sources |
+	//	CRC-32C
 	checkpointName    = "checkpoint"
 	checkpointVersion = 3
+	// trimmedVersion has a start. It needs an archive, and therefore a finalized upgrade.
+	trimmedVersion = 4
 )
 
+// start is the first ordinal of a table. If that is positive, the table lacks entries of an archived part of the log,
+// which had archivedBlockCount blocks.
+type start struct{ first, archivedBlockCount uint64 }
+
+func isKnownVersion(version byte) bool {
+	return version == checkpointVersion || version == trimmedVersion
+}
+
 // table is a log-structured merge table of entries. It belongs to Index.mutex. Only the holder of the writer's mutex
-// changes files, savedHeads and savedMainSources.
+// changes start, files, savedHeads and savedMainSources.
 type table struct {
 	// openingID is random, and is not saved.
 	openingID uint64
 	directory directory
+	start
 	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
 	files      []*sortedFile
 	savedHeads block.Frontier
@@ -81,11 +93,14 @@ func (t *table) loadCheckpoint(data []byte) error {
 	if !hasValidChecksum(data, 0) {
 		return fmt.Errorf("%w: the checkpoint has a wrong checksum", errIndexCorrupt)
 	}
-	if data[0] != checkpointVersion {
+	if !isKnownVersion(data[0]) {
 		return fmt.Errorf("another release has written the index in version %d, expected %d", data[0], checkpointVersion)
 	}
 	reader := binenc.NewReader(data[1:])
 	t.directory.generation = reader.ReadUint64("generation")
+	if data[0] == trimmedVersion {
+		t.start = start{reader.ReadUint64("first ordinal"), reader.ReadUint64("archived block count")}
+	}
 	for range reader.ReadCount("file count", math.MaxInt32, 8) {
 		file, err := t.directory.openSortedFile(t.getSavedCount(), reader.ReadUint64("end ordinal"))
 		if err != nil {
@@ -104,8 +119,12 @@ func (t *table) loadCheckpoint(data []byte) error {
 	return errors.Join(reader.Err(), err)
 }
 
-func (t *table) writeCheckpoint(files []*sortedFile, heads, mainSources block.Frontier) error {
+func (t *table) writeCheckpoint(at start, files []*sortedFile, heads, mainSources block.Frontier) error {
 	data := binary.BigEndian.AppendUint64([]byte{checkpointVersion}, t.directory.generation)
+	if at.first > 0 {
+		data[0] = trimmedVersion
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, at.first), at.archivedBlockCount)
+	}
 	data = binary.AppendUvarint(data, uint64(len(files)))
 	for _, file := range files {
 		data = binary.BigEndian.AppendUint64(data, file.end)
@@ -137,10 +156,10 @@ func closeFiles(files []*sortedFile) (err error) {
 	return err
 }
 
-// getSavedCount returns the number of entries in files.
+// getSavedCount returns the ordinal that follows the files.
 func (t *table) getSavedCount() uint64 {
 	if len(t.files) == 0 {
-		return 0
+		return t.first
 	}
 	return t.files[len(t.files)-1].end
 }

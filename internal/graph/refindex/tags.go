@@ -7,23 +7,22 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/archive"
 )
-
-// tagKeyBit is set in the second half of a tag's key. No sequence has it, so one index, and one pass
-// over the log, serves references and tags.
-const tagKeyBit = 1 << 63
 
 // GetTagKey returns the key of the blocks of creator that have tag. It holds 63 bits of the tag, so a
 // match needs a look at the header. With the creator in it, copying a tag adds nothing to its matches.
-func GetTagKey(creator block.MemberID, tag *block.Tag) (key Key) {
-	binary.BigEndian.PutUint64(key[copy(key[:], creator[:]):], binary.BigEndian.Uint64(tag[:])|tagKeyBit)
-	return key
+func GetTagKey(creator block.MemberID, tag *block.Tag) Key {
+	return Key(archive.GetTagKey(creator, tag))
 }
+
+// GetMember returns the creator in a tag's key, and the target's creator in a reference's.
+func (k *Key) GetMember() block.MemberID { return block.MemberID(k[:]) }
 
 // GetTagBits returns the bits of the tag in a key from GetTagKey, and false for a reference's key.
 func (k *Key) GetTagBits() (uint64, bool) {
 	bits := binary.BigEndian.Uint64(k[len(block.MemberID{}):])
-	return bits, bits&tagKeyBit != 0
+	return bits, bits&archive.TagKeyBit != 0
 }
 
 // AppendReferenceAndTagKeys is Options.AppendKeys for an index that serves FindTags too.
@@ -51,20 +50,40 @@ const maxPageMatchCount, minKeyMatchCount = 16 << 10, 64
 type TagPage struct {
 	// Sources is sorted, so a block follows its ancestors. The blocks need CompleteSource.
 	Sources []block.ID
-	// End continues the query. HasMore means that the index has further matches.
+	// End continues the query. HasMore means that the index may have further matches, or repeat some.
 	End     Position
 	HasMore bool
 }
 
-// FindTags returns the first page of the blocks after since that have one of keys. It sorts keys.
+// FindTags returns the first page of the blocks after since that have one of keys. It sorts keys. With an archive, a
+// since that is not from FindStart or a recent page takes requests.
 func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page TagPage, err error) {
 	slices.SortFunc(keys, func(a, b Key) int { return a.compare(&b) })
+	for page = (TagPage{End: since, HasMore: true}); page.HasMore && len(page.Sources) == 0 && err == nil; {
+		var b *boundary
+		if page, b, err = x.findLocalTags(ctx, keys, page.End); b != nil && err == nil {
+			page.Sources, page.End.ordinal, err = b.findSources(ctx, keys, page.End.ordinal)
+		}
+	}
+	slices.SortFunc(page.Sources, block.ID.Compare)
+	page.Sources = slices.Compact(page.Sources)
+	return page, err
+}
+
+// findLocalTags returns a boundary, and an empty page, if the archive comes first.
+func (x *Index) findLocalTags(ctx context.Context, keys []Key, since Position) (page TagPage, _ *boundary, err error) {
+	var archived *boundary
 	maxKeyMatchCount := max(maxPageMatchCount/max(len(keys), 1), minKeyMatchCount)
 	var matches []entry
 	err = x.query(ctx, func() error {
-		page, matches = TagPage{End: Position{x.table.openingID, x.table.active.getEnd()}}, nil
+		b := x.getBoundary()
+		page, matches = TagPage{End: Position{b.local.generation, x.table.active.getEnd()}}, nil
 		if since.generation != page.End.generation {
 			since.ordinal = 0
+		}
+		if len(keys) > 0 && b.needsArchive(since.ordinal) {
+			archived, page.End.ordinal, page.HasMore = new(b), since.ordinal, true
+			return nil
 		}
 		matchCounts := map[Key]int{}
 		return x.table.visitKeys(keys, since.ordinal, func(e *entry) bool {
@@ -84,9 +103,7 @@ func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page 
 			page.Sources = append(page.Sources, matches[i].source)
 		}
 	}
-	slices.SortFunc(page.Sources, block.ID.Compare)
-	page.Sources = slices.Compact(page.Sources)
-	return page, err
+	return page, archived, err
 }
 
 // IndexLog returns the end of the index once Options.AppendKeys has seen all blocks that were durable at the call.

@@ -34,6 +34,7 @@ type writer struct {
 	flush   *fileWriter
 	// merges are open, by descending size. Only the last advances, so that small files never wait for a large merge.
 	merges []*merge
+	trim   trim
 	wakeup chan struct{}
 }
 
@@ -52,7 +53,7 @@ func (w *writer) abort() (err error) {
 	if w.flush != nil {
 		err = errors.Join(err, w.flush.created.remove())
 	}
-	w.rebuild, w.flush = nil, nil
+	w.rebuild, w.flush, w.trim = nil, nil, trim{}
 	return errors.Join(err, w.abortMerges())
 }
 
@@ -108,7 +109,9 @@ func (x *Index) write(mergeStepCount int) (hasWritten bool, err error) {
 			err = x.assistMerges(mergeStepCount)
 		}
 	default:
-		hasWritten, err = x.mergeFiles()
+		if hasWritten, err = x.trimFiles(); !hasWritten && err == nil {
+			hasWritten, err = x.mergeFiles()
+		}
 	}
 	if err != nil {
 		err = errors.Join(err, x.writer.abort())
@@ -175,7 +178,7 @@ func (x *Index) flushFrozen(frozen *frozenMemtable) (err error) {
 		files, w.flush = append(slices.Clip(files), w.flush.created), nil
 	}
 	if len(files) > len(t.files) || !slices.Equal(frozen.heads, t.savedHeads) {
-		if err := t.writeCheckpoint(files, frozen.heads, frozen.mainSources); err != nil {
+		if err := t.writeCheckpoint(t.start, files, frozen.heads, frozen.mainSources); err != nil {
 			// The checkpoint may name the new file, which therefore stays.
 			return errors.Join(err, closeFiles(files[len(t.files):]))
 		}
@@ -184,6 +187,7 @@ func (x *Index) flushFrozen(frozen *frozenMemtable) (err error) {
 	defer x.mutex.Unlock()
 	t.files, t.savedHeads, t.savedMainSources = files, frozen.heads, frozen.mainSources
 	t.frozen, t.spare = nil, frozen.memtable
+	x.reportSize()
 	if frozen.hasPassedSegment {
 		x.hold.Advance(frozen.logEnd)
 	}
@@ -193,7 +197,7 @@ func (x *Index) flushFrozen(frozen *frozenMemtable) (err error) {
 // mergeFiles does a step of the smallest merge that is due, and reports false if there is none.
 func (x *Index) mergeFiles() (hasMerged bool, _ error) {
 	w, t := &x.writer, x.table
-	if sources := selectMerge(t.files, w.merges, x.hasSpaceForMerge); sources != nil {
+	if sources := selectMerge(t.files, w.merges, x.getMaxFileEntries(), x.hasSpaceForMerge); sources != nil {
 		started, err := startMerge(sources)
 		if err != nil {
 			return false, err
@@ -210,7 +214,7 @@ func (x *Index) mergeFiles() (hasMerged bool, _ error) {
 	w.merges = slices.Delete(w.merges, len(w.merges)-1, len(w.merges))
 	start := slices.Index(t.files, smallest.sources[0])
 	files := slices.Replace(slices.Clone(t.files), start, start+len(smallest.sources), smallest.created)
-	err := t.writeCheckpoint(files, t.savedHeads, t.savedMainSources)
+	err := t.writeCheckpoint(t.start, files, t.savedHeads, t.savedMainSources)
 	if err != nil {
 		return true, errors.Join(err, smallest.created.close())
 	}

@@ -129,6 +129,7 @@ func Open(options Options) (*Core, error) {
 		NetworkID:        options.Roster.NetworkID(),
 		SegmentBytes:     options.SegmentBytes,
 		Archive:          options.Archive,
+		WindowBytes:      options.WindowBytes,
 		ArchiveDirectory: options.ArchiveDirectory,
 		LocalBytes:       options.LocalBytes,
 		RunArchiveLookup: options.RunArchiveLookup,

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/faultystore"
@@ -23,6 +24,7 @@ type Archive struct {
 	Objects *faultystore.Store
 	// Checkpoint is the committed one.
 	Checkpoint archive.Checkpoint
+	Owner      block.MemberID
 
 	members     *roster.Roster
 	uploadCount uint64
@@ -37,7 +39,7 @@ func NewArchive(members *roster.Roster) *Archive {
 func (a *Archive) Open() *archive.Archive {
 	return archive.New(
 		context.Background(),
-		archive.Options{Store: a.Objects, Directory: "test", CacheBytes: archive.DefaultCacheBytes},
+		archive.Options{Store: a.Objects, Directory: "test", Owner: a.Owner, CacheBytes: archive.DefaultCacheBytes},
 	)
 }
 
@@ -103,6 +105,7 @@ func (a *Archive) RaiseFloor(store *blockstore.Store, maxCount int) (count int) 
 // NewArchive returns an archive of nearly all of g. Three nodes with different logs have taken turns to write it.
 func (g *Graph) NewArchive(random *rand.Rand) *Archive {
 	a := NewArchive(g.Network.Roster)
+	a.Owner = g.Network.Members[0].ID
 	var writers [3]*blockstore.Store
 	for i := range writers {
 		writers[i] = testnetwork.Must(blockstore.Open(a.NewStoreOptions(ArchiveSegmentBytes)))
