@@ -11,16 +11,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -53,8 +47,10 @@ type Options struct {
 type Client struct {
 	lacev1.LaceServiceClient
 
-	options Options
-	nodes   []*node
+	pool     *Pool
+	ownsPool bool
+	options  Options
+	nodes    []*node
 	// preferred is the index of the node for appends, and reader that of the node for hedged reads.
 	preferred, reader atomic.Int32
 	// leader is the node of the latest leader hint, or nil.
@@ -85,45 +81,17 @@ func Open(profilePath string) (*Client, error) {
 
 // New returns a client for a profile. It does not connect yet.
 func New(profile Profile, options Options) (*Client, error) {
-	if len(profile.Endpoints) == 0 {
-		return nil, errors.New("profile has no endpoints")
-	}
-	if options.FirstNode < 0 || options.FirstNode >= len(profile.Endpoints) {
-		return nil, fmt.Errorf(
-			"node index %d is outside the profile's %d endpoints",
-			options.FirstNode,
-			len(profile.Endpoints),
-		)
+	pool, err := NewPool(profile, options)
+	if err != nil {
+		return nil, err
 	}
 	token, err := profile.LoadToken()
 	if err != nil {
+		pool.Close()
 		return nil, err
 	}
-	tlsConfig, err := profile.LoadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	profileTimeout, err := profile.parseFailoverTimeout()
-	if err != nil {
-		return nil, err
-	}
-	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, profileTimeout)
-	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
-	c := &Client{options: options, outage: newOutageGate(), keyPrefix: rand.Text()}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	monitors := newLivenesses(len(profile.Endpoints), options.FailoverTimeout)
-	for index, endpoint := range profile.Endpoints {
-		baseURL, err := parseEndpoint(endpoint)
-		if err != nil {
-			return nil, err
-		}
-		added := newNode(c.lifetime, baseURL, token, tlsConfig, monitors[index])
-		added.monitored = lacev1.NewLaceServiceClient(connect.NewClient(monitoredTransport{c, added}))
-		c.nodes = append(c.nodes, added)
-	}
-	c.preferred.Store(int32(options.FirstNode))
-	c.reader.Store(int32(options.FirstNode))
-	c.LaceServiceClient = lacev1.NewLaceServiceClient(connect.NewClient(failoverTransport{c}))
+	c := pool.NewClient(token)
+	c.ownsPool = true
 	return c, nil
 }
 
@@ -134,10 +102,13 @@ func (c *Client) NodeCount() int { return len(c.nodes) }
 // Use it for calls about one node: status, access log, overrides and reload.
 func (c *Client) Node(index int) lacev1.LaceServiceClient { return c.nodes[index].service }
 
-// Close fails the appends in progress and closes the idle connections.
+// Close fails the appends in progress. It closes the idle connections, unless they are those of a [Pool].
 func (c *Client) Close() {
 	c.cancel()
 	for _, node := range c.nodes {
 		node.close()
+	}
+	if c.ownsPool {
+		c.pool.Close()
 	}
 }

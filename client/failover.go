@@ -124,6 +124,7 @@ func (c *Client) followLeaderHint(index uint32) {
 	now := time.Now()
 	if selected := c.selectAppendNode(int(index), now); !c.nodes[selected].isAvoided(now) {
 		c.preferred.Store(int32(selected))
+		c.pool.firstIndex.Store(int32(selected))
 	}
 }
 

@@ -60,17 +60,13 @@ func newTransport(tlsConfig *tls.Config, monitor *liveness, pingDelay time.Durat
 	}
 }
 
-func newNode(lifetime context.Context, baseURL, token string, tlsConfig *tls.Config, monitor *liveness) *node {
-	transport := &prober{
-		baseURL: baseURL, liveness: monitor, lifetime: lifetime, calls: map[*probedCall]struct{}{},
-		transport: newTransport(tlsConfig, monitor, monitor.baseTimeout*3/10),
-	}
+func newNode(transport *prober, token string, tlsConfig *tls.Config) *node {
 	rpc := connect.NewClient(
-		connecthttp.NewTransport(&http.Client{Transport: transport}, baseURL,
+		connecthttp.NewTransport(&http.Client{Transport: transport}, transport.baseURL,
 			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes)),
 		addBearerToken(token))
 	return &node{
-		baseURL: baseURL, token: token, tlsConfig: tlsConfig, liveness: monitor,
+		baseURL: transport.baseURL, token: token, tlsConfig: tlsConfig, liveness: transport.liveness,
 		prober: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc),
 	}
 }
@@ -139,5 +135,4 @@ func (n *node) close() {
 			stream.workers.Wait()
 		}
 	}
-	n.prober.transport.CloseIdleConnections()
 }

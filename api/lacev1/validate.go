@@ -33,6 +33,18 @@ func (r *AppendRequest) Validate() error {
 	)
 }
 
+// CheckBatch checks the number of a batch's records, and how many of them are independent.
+func CheckBatch(recordCount, independentCount int) error {
+	if err := CheckLimit("number of records", recordCount, MaxBatchRecords); err != nil {
+		return err
+	}
+	if limit := min(recordCount, MaxIndependentRecords); independentCount > limit {
+		const format = "independent_count is %d, expected at most %d"
+		return connect.Errorf(connect.CodeInvalidArgument, format, independentCount, limit)
+	}
+	return nil
+}
+
 // CheckLimit returns the error "resource_exhausted" if value exceeds limit. name says what the value counts.
 func CheckLimit(name string, value, limit int) error {
 	if value > limit {

@@ -12,12 +12,17 @@ import (
 // commandRetryTimeout covers a leader election, and is short enough for a person who waits.
 const commandRetryTimeout = 10 * time.Second
 
+func (e *environment) loadProfile() (client.Profile, error) {
+	if e.profilePath == "" {
+		hint := "pass --profile FILE or set $" + profileVariable
+		return client.Profile{}, withHint(errors.New("no client profile is set"), hint)
+	}
+	return client.LoadProfile(e.profilePath)
+}
+
 // newClient returns a client for --profile. The caller closes it.
 func (e *environment) newClient() (*client.Client, error) {
-	if e.profilePath == "" {
-		return nil, withHint(errors.New("no client profile is set"), "pass --profile FILE or set $"+profileVariable)
-	}
-	profile, err := client.LoadProfile(e.profilePath)
+	profile, err := e.loadProfile()
 	if err != nil {
 		return nil, err
 	}

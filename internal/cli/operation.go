@@ -12,6 +12,7 @@ func newOperationCommands(env *environment) []*cobra.Command {
 		newNodeCommand(),
 		newBootstrapCommand(env),
 		newDevnetCommand(env),
+		newGatewayCommand(env),
 		newStatusCommand(env),
 		newParentCommand("config", "Work with a node's configuration file", newConfigCheckCommand(env)),
 		newParentCommand("token", "Manage a node's API tokens",

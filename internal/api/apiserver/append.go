@@ -216,11 +216,8 @@ func (s *recordService) parseBatch(
 	requests []*lacev1.AppendRequest,
 	independentCount int,
 ) (*appendBatch, error) {
-	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
+	if err := lacev1.CheckBatch(len(requests), independentCount); err != nil {
 		return nil, err
-	}
-	if limit := min(len(requests), lacev1.MaxIndependentRecords); independentCount > limit {
-		return nil, newInvalidArgument("independent_count is %d, expected at most %d", independentCount, limit)
 	}
 	keyPrefix, err := s.getKeyPrefix(ctx)
 	if err != nil {
@@ -329,7 +326,7 @@ func parseRecord(
 	keyPrefix string,
 ) (sequencer.AppendRequest, error) {
 	record := sequencer.AppendRequest{Kind: request.GetKind(), Terms: request.GetTerms(), Payload: request.GetPayload()}
-	err := cmp.Or(request.Validate(), checkReadable(ctx, len(record.Terms)+len(record.Payload)))
+	err := cmp.Or(request.Validate(), CheckReadable(ctx, len(record.Terms)+len(record.Payload)))
 	if err != nil {
 		return record, err
 	}
@@ -344,9 +341,9 @@ func parseRecord(
 	return record, err
 }
 
-// checkReadable refuses a record whose caller could not receive its disclosure. gRPC clients limit
+// CheckReadable refuses a record whose caller could not receive its disclosure. gRPC clients limit
 // the messages that they receive, but not those that they send.
-func checkReadable(ctx context.Context, contentBytes int) error {
+func CheckReadable(ctx context.Context, contentBytes int) error {
 	if contentBytes <= lacev1.MaxGRPCContentBytes {
 		return nil
 	}

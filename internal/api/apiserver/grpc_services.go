@@ -20,13 +20,14 @@ const (
 	healthPollInterval = 200 * time.Millisecond
 )
 
-// registerStandardServices adds what gRPC tools and load balancers expect: health checks and reflection.
-func registerStandardServices(dispatcher *connect.Server, shared *backend) {
-	healthv1.RegisterHealthHandler(dispatcher, healthService{shared})
+// RegisterStandardServices adds what gRPC tools and load balancers expect: health checks and reflection. isReady may be
+// nil.
+func RegisterStandardServices(dispatcher *connect.Server, isReady func() bool) {
+	healthv1.RegisterHealthHandler(dispatcher, healthService{isReady})
 	grpcreflect.Register(dispatcher)
 }
 
-type healthService struct{ *backend }
+type healthService struct{ isReady func() bool }
 
 func (s healthService) Check(
 	_ context.Context,
@@ -60,7 +61,7 @@ func (s healthService) getServingStatus(serviceName string) healthv1.HealthCheck
 	switch {
 	case serviceName != "" && serviceName != lacev1.LaceServiceName:
 		return healthv1.HealthCheckResponse_SERVICE_UNKNOWN
-	case s.IsReady != nil && !s.IsReady():
+	case s.isReady != nil && !s.isReady():
 		return healthv1.HealthCheckResponse_NOT_SERVING
 	default:
 		return healthv1.HealthCheckResponse_SERVING

@@ -33,7 +33,7 @@ func (s *decisionService) RecordProposal(
 	if len(record.Terms) == 0 {
 		return nil, newInvalidArgument("record.terms is empty, but a proposal must have terms")
 	}
-	if err := checkReadable(ctx, len(record.Terms)+len(record.Payload)+maxEnvelopeBytes); err != nil {
+	if err := CheckReadable(ctx, len(record.Terms)+len(record.Payload)+maxEnvelopeBytes); err != nil {
 		return nil, err
 	}
 	rule, names, err := s.parseRule(ctx, request.GetRule())

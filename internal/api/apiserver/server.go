@@ -197,16 +197,22 @@ func New(options Options) (*Server, error) {
 
 	dispatcher := connect.NewServer(shared.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, handler)
-	registerStandardServices(dispatcher, shared)
-	connecthttp.Mount(s.routes, dispatcher,
-		connecthttp.WithCodecs(admission.NewCodecs(newJSONCodec())...),
-		connecthttp.WithCompressors(), // hashes do not compress
-		connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes),
-		connecthttp.WithSendMaxBytes(lacev1.MaxResponseBytes))
+	RegisterStandardServices(dispatcher, options.IsReady)
+	Mount(s.routes, dispatcher)
 	if options.WriteBackup != nil {
 		s.routes.HandleFunc("GET "+lacev1.BackupPath, handler.serveBackup)
 	}
 	return s, nil
+}
+
+// Mount adds the procedures of dispatcher to routes, with the API's encodings and limits. Each call must pass an
+// admission.Controller first.
+func Mount(routes *http.ServeMux, dispatcher *connect.Server) {
+	connecthttp.Mount(routes, dispatcher,
+		connecthttp.WithCodecs(admission.NewCodecs(newJSONCodec())...),
+		connecthttp.WithCompressors(), // hashes do not compress
+		connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes),
+		connecthttp.WithSendMaxBytes(lacev1.MaxResponseBytes))
 }
 
 // ServeHTTP implements http.Handler.

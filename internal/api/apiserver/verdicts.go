@@ -37,7 +37,7 @@ func (s *decisionService) RecordVerdict(
 	}
 	parsed.Disclosure, parsed.IsFromOwnRecord = proposal.disclosure, proposal.record.Sequence != 0
 	contentBytes := len(parsed.Record.Terms) + len(parsed.Record.Payload) + len(proposal.Terms) + maxEnvelopeBytes
-	if err := checkReadable(ctx, contentBytes); err != nil {
+	if err := CheckReadable(ctx, contentBytes); err != nil {
 		return nil, err
 	}
 	// The log outlives an erasure, so it names neither the proposal nor the outcome. Only the terms' salt opens the tag.

@@ -114,9 +114,17 @@ type Session struct {
 
 // NewSession returns the session for the value of an Authorization header.
 func (a *Authenticator) NewSession(authorization string) *Session {
+	secret, err := ParseBearer(authorization)
+	return &Session{authenticator: a, isBearer: err == nil, hash: sha256.Sum256([]byte(secret))}
+}
+
+// ParseBearer returns the secret in the value of an Authorization header, or ErrMissingToken.
+func ParseBearer(authorization string) (secret string, err error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
-	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
-	return &Session{authenticator: a, isBearer: strings.EqualFold(scheme, "Bearer"), hash: hash}
+	if !strings.EqualFold(scheme, "Bearer") {
+		return "", ErrMissingToken
+	}
+	return strings.TrimSpace(secret), nil
 }
 
 // GetToken returns the session's token, if it is valid now. The caller must not modify it.

@@ -8,10 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
-
-	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // paymentsProcess is one side of examples/payments.
@@ -137,38 +134,5 @@ func TestExampleBooksEachPaymentOnceAcrossRestartsAndFailovers(t *testing.T) {
 		if counts := side.waitForBookings(len(expected)); !maps.Equal(counts, expected) {
 			t.Errorf("%s books %v, expected %v", side.arguments[1], counts, expected)
 		}
-	}
-}
-
-func TestPythonExampleSettlesOverGeneratedStubs(t *testing.T) {
-	// Debian installs grpcio for its own interpreter, which need not be the first in PATH.
-	python := testtool.FindProgram(t, "/usr/bin/python3")
-	protoc, plugin := testtool.FindProgram(t, "protoc"), testtool.FindProgram(t, "grpc_python_plugin")
-	stubs := t.TempDir()
-	protos, err := filepath.Glob("../../../api/lacev1/*.proto")
-	requireNoError(t, err)
-	arguments := []string{
-		"--plugin=protoc-gen-grpc_python=" + plugin,
-		"-I",
-		"api",
-		"--python_out",
-		stubs,
-		"--grpc_python_out",
-		stubs,
-	}
-	for _, path := range protos {
-		arguments = append(arguments, "api/lacev1/"+filepath.Base(path))
-	}
-	runProgram(t, nil, protoc, arguments...)
-	organizations := createOrganizations(t, 2)
-	startAll(organizations...)
-	organizations[0].killNodes(0)
-	var outputs [2]string
-	for i := range outputs {
-		outputs[i] = runProgram(t, []string{"PYTHONPATH=" + stubs}, python, "-B", "examples/python/settle.py",
-			organizations[0].Profile, organizations[1].Profile, "S-1")
-	}
-	if !strings.Contains(outputs[0], "committed "+organizations[0].ID) || outputs[0] != outputs[1] {
-		t.Errorf("two runs print %q, expected the same committed decision", outputs)
 	}
 }

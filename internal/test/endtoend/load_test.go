@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,8 @@ const (
 // load appends at one organization and remembers every acknowledgement.
 type load struct {
 	*organization
+	// appender replaces the organization's client, unless it is nil.
+	appender  lacev1.LaceServiceClient
 	isStopped atomic.Bool
 	workers   sync.WaitGroup
 	nextIndex atomic.Int64
@@ -41,7 +44,7 @@ func startLoad(o *organization) *load {
 
 func (l *load) resume() {
 	l.isStopped.Store(false)
-	api := l.api
+	api := cmp.Or[lacev1.LaceServiceClient](l.appender, l.api)
 	for range loadWorkerCount {
 		l.workers.Go(func() {
 			for ; !l.isStopped.Load(); time.Sleep(appendInterval) {
