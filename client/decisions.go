@@ -174,11 +174,16 @@ func (c *Client) FollowDecisions(
 ) iter.Seq2[*lacev1.WatchDecisionsResponse, error] {
 	return func(yield func(*lacev1.WatchDecisionsResponse, error) bool) {
 		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchDecisionsRequest)))
+		request.AcceptCursorSuffix = true
+		var cursor strings.Builder
 		open := func(ctx context.Context, service lacev1.LaceServiceClient) (receiver[lacev1.WatchDecisionsResponse], error) {
 			return service.WatchDecisions(ctx, request)
 		}
 		followStream(ctx, c, open, func(response *lacev1.WatchDecisionsResponse, err error) bool {
-			request.Cursor = response.GetCursor()
+			if err == nil {
+				completeCursor(&response.Cursor, &response.CursorSuffix, &cursor)
+				request.Cursor = response.GetCursor()
+			}
 			return yield(response, err)
 		})
 	}

@@ -135,21 +135,21 @@ func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 		for err == nil && ctx.Err() == nil {
 			var response *lacev1.WatchBlocksResponse
 			if response, err = responses.Receive(); err == nil {
-				completeCursor(response, &cursor)
+				completeCursor(&response.Cursor, &response.CursorSuffix, &cursor)
 			}
 			publish(watchEvent{stream, response, err})
 		}
 	})
 }
 
-// completeCursor replaces the suffix of response by the whole cursor. previous has that of the stream's last response.
-func completeCursor(response *lacev1.WatchBlocksResponse, previous *strings.Builder) {
-	if response.GetCursorSuffix() == "" {
+// completeCursor replaces the suffix of a response by its whole cursor. previous has that of the stream's last response.
+func completeCursor(cursor, suffix *string, previous *strings.Builder) {
+	if *suffix == "" {
 		previous.Reset()
 	}
-	previous.WriteString(response.GetCursor())
-	previous.WriteString(response.GetCursorSuffix())
-	response.Cursor, response.CursorSuffix = previous.String(), ""
+	previous.WriteString(*cursor)
+	previous.WriteString(*suffix)
+	*cursor, *suffix = previous.String(), ""
 }
 
 // copyCallInfo gives a stream its own CallInfo, which Connect writes without a lock, with the caller's request headers.

@@ -1713,9 +1713,11 @@ type WatchDecisionsRequest struct {
 	// The cursor of an earlier response, from any node. Empty starts at the beginning.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Without a cursor, starts at the current state.
-	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// Lets a response have cursor_suffix instead of cursor, whose size follows the number of members in the decisions.
+	AcceptCursorSuffix bool `protobuf:"varint,4,opt,name=accept_cursor_suffix,json=acceptCursorSuffix,proto3" json:"accept_cursor_suffix,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsRequest) Reset() {
@@ -1769,6 +1771,13 @@ func (x *WatchDecisionsRequest) GetFromNow() bool {
 	return false
 }
 
+func (x *WatchDecisionsRequest) GetAcceptCursorSuffix() bool {
+	if x != nil {
+		return x.AcceptCursorSuffix
+	}
+	return false
+}
+
 // The first response carries the starting cursor. One without changes follows every 5 s of silence.
 type WatchDecisionsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1777,8 +1786,10 @@ type WatchDecisionsResponse struct {
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in ListDecisionsResponse.
 	LostRecordCount uint64 `protobuf:"varint,3,opt,name=lost_record_count,json=lostRecordCount,proto3" json:"lost_record_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in WatchBlocksResponse.
+	CursorSuffix  string `protobuf:"bytes,4,opt,name=cursor_suffix,json=cursorSuffix,proto3" json:"cursor_suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsResponse) Reset() {
@@ -1830,6 +1841,13 @@ func (x *WatchDecisionsResponse) GetLostRecordCount() uint64 {
 		return x.LostRecordCount
 	}
 	return 0
+}
+
+func (x *WatchDecisionsResponse) GetCursorSuffix() string {
+	if x != nil {
+		return x.CursorSuffix
+	}
+	return ""
 }
 
 type DecisionChange struct {
@@ -2206,15 +2224,17 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.lace.v1.DecisionR\tdecisions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
-	"\x11lost_record_count\x18\x04 \x01(\x04R\x0flostRecordCount\"{\n" +
+	"\x11lost_record_count\x18\x04 \x01(\x04R\x0flostRecordCount\"\xad\x01\n" +
 	"\x15WatchDecisionsRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"\x8f\x01\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x120\n" +
+	"\x14accept_cursor_suffix\x18\x04 \x01(\bR\x12acceptCursorSuffix\"\xb4\x01\n" +
 	"\x16WatchDecisionsResponse\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.lace.v1.DecisionChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12*\n" +
-	"\x11lost_record_count\x18\x03 \x01(\x04R\x0flostRecordCount\"\xf8\x01\n" +
+	"\x11lost_record_count\x18\x03 \x01(\x04R\x0flostRecordCount\x12#\n" +
+	"\rcursor_suffix\x18\x04 \x01(\tR\fcursorSuffix\"\xf8\x01\n" +
 	"\x0eDecisionChange\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
 	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +

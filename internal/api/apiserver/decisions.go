@@ -188,8 +188,13 @@ func (s *decisionService) WatchDecisions(
 	}
 	defer changes.Close()
 	send := func(response *lacev1.WatchDecisionsResponse, shown []block.ID) error {
-		response.Cursor, response.LostRecordCount = changes.Cursor(), s.decisions.CountLostRecords()
-		if err := s.awaitCursorHolder(ctx); err != nil {
+		update := changes.TakeCursorUpdate(request.GetAcceptCursorSuffix() && s.isUpgradeFinalized())
+		if response.LostRecordCount = s.decisions.CountLostRecords(); update.IsSuffix {
+			response.CursorSuffix = update.Text
+		} else {
+			response.Cursor = update.Text
+		}
+		if err := s.awaitCursorHolder(ctx, update.Heads); err != nil {
 			return err
 		}
 		if err := s.awaitSecondHolder(ctx, shown...); err != nil {
@@ -223,12 +228,16 @@ func (s *decisionService) WatchDecisions(
 	return ctx.Err()
 }
 
-// awaitCursorHolder waits for a second holder of the frontier, since a cursor has a position in every member's chain.
-// It gives up if the siblings answer but do not store, as with full disks: a block that is no verdict must not hold
-// back the decisions. If this node then loses its disk, the cursor is "unavailable" until the peers return the block.
-func (s *decisionService) awaitCursorHolder(ctx context.Context) error {
+// awaitCursorHolder waits for a second holder of the heads that a cursor names. It gives up if the siblings answer but
+// do not store, as with full disks: a block that is no verdict must not hold back the decisions. If this node then loses
+// its disk, the cursor is "unavailable" until the peers return the block.
+func (s *decisionService) awaitCursorHolder(ctx context.Context, heads []block.ID) error {
+	heads = slices.DeleteFunc(heads, func(head block.ID) bool { return head.Hash == block.Hash{} })
+	if heads = s.Replica.SelectUnconfirmed(block.NewFrontier(heads)); len(heads) == 0 {
+		return nil
+	}
 	err := runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
-		return s.Replica.AwaitSecondHolder(ctx, s.view.Frontier())
+		return s.Replica.AwaitSecondHolder(ctx, heads)
 	})
 	if err != nil {
 		return s.awaitSiblingFrontier(ctx, documentScope)

@@ -189,6 +189,7 @@ func New(options Options) (*Server, error) {
 		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
 		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
 		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
+		IsUpgradeFinalized: shared.isUpgradeFinalized,
 	})
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}

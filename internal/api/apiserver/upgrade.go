@@ -43,3 +43,6 @@ func checkActivatedFormat(update []byte) error {
 	}
 	return nil
 }
+
+// isUpgradeFinalized reports whether no sibling runs protocol.V4, which refuses the suffixes of cursors.
+func (s *backend) isUpgradeFinalized() bool { return s.Finalized.Get() >= protocol.V5 }

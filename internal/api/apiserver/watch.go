@@ -14,7 +14,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
-	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
@@ -149,7 +148,7 @@ func (w *watch) fillPage(ctx context.Context, target *page) (hasMore bool, err e
 }
 
 func (w *watch) acceptsSuffix() bool {
-	return w.request.GetAcceptCursorSuffix() && w.Finalized.Get() >= protocol.V5
+	return w.request.GetAcceptCursorSuffix() && w.isUpgradeFinalized()
 }
 
 // waitForNews returns when the watch may have a response to send, or must end.

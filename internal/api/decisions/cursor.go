@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
 // The versions differ from the first byte of a block cursor.
@@ -105,10 +107,19 @@ func (c *cursor) encode(self block.MemberID) string {
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
-func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
+func decodeCursor(text string, self block.MemberID) (cursor, error) {
 	if text == "" {
 		return cursor{progress: progress{from: newEmptyPosition()}}, nil
 	}
+	whole, suffixes, hasSuffixes := strings.Cut(text, feed.SuffixSeparator)
+	decoded, err := decodeWholeCursor(whole, self)
+	if err != nil || !hasSuffixes {
+		return decoded, err
+	}
+	return applySuffixes(decoded, suffixes, self)
+}
+
+func decodeWholeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	reader := binenc.NewReader(data)
 	owner := self

@@ -41,7 +41,7 @@ type world struct {
 	roster atomic.Pointer[roster.Roster]
 	proofs atomic.Pointer[[]*block.EquivocationProof]
 
-	isOverloaded, isRecovering, areMissingBlocksLost atomic.Bool
+	isOverloaded, isRecovering, isUpgrading, areMissingBlocksLost atomic.Bool
 }
 
 func newWorld(t testing.TB, memberCount int) *world {
@@ -222,7 +222,8 @@ func (n *node) start() {
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
 		Space: &n.budget, GetHistory: n.own.history.Load,
-		AreBlocksLost: func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
+		IsUpgradeFinalized: func() bool { return !n.isUpgrading.Load() },
+		AreBlocksLost:      func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})
 	if timeout := n.tracker.catchUpTimeout; timeout != 2*time.Second {
 		n.Fatalf("catchUpTimeout is %v, expected the documented 2s", timeout)
@@ -305,5 +306,5 @@ func (n *node) tryReadChanges(cursor string, limit int) (changes []Change, next 
 			return !isFull
 		})
 	}
-	return changes, stream.Cursor(), err
+	return changes, stream.TakeCursorUpdate(false).Text, err
 }

@@ -48,7 +48,7 @@ func (c *cursor) mayPrecedeLoss(visited *row) bool {
 	id := visited.proposal.ID
 	return visited.record.Sequence <= c.lastRecordAtLoss || visited.isKeptAgain ||
 		id.Sequence <= c.getLostHead(id.Creator).Sequence ||
-		c.beforeRestore != nil && id.Sequence <= c.beforeRestore.getEnd().heads[id.Creator].Sequence
+		c.beforeRestore != nil && c.beforeRestore.mayHaveSeen(id)
 }
 
 // mayRepeatLostChanges reports whether any change of the decision of visited can repeat one from before a lost head. A

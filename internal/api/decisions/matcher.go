@@ -75,8 +75,9 @@ func (m *Matcher) loadExpected(stored tables) error {
 }
 
 // matchLog matches the main branches after held, which the index may have read before their tags were awaited.
-func (m *Matcher) matchLog(view blockstore.View, held *Position) error {
-	scanner, err := view.ScanMain(slices.SortedFunc(maps.Values(held.heads), block.ID.Compare), nil)
+// omitted is the second argument of View.ScanMain.
+func (m *Matcher) matchLog(view blockstore.View, held *Position, omitted map[block.MemberID]uint64) error {
+	scanner, err := view.ScanMain(slices.SortedFunc(maps.Values(held.heads), block.ID.Compare), omitted)
 	var keys []refindex.BlockKey
 	for err == nil && m.hasExpected() {
 		var group blockstore.Group

@@ -54,8 +54,8 @@ func (s standing) listDifferences(other standing) (members []block.MemberID) {
 
 // Position is a set of blocks and sanctions that means the same on every node. It is immutable.
 type Position struct {
-	// heads has one head for each member. A head without a hash, from a cursor of format 2, is on the main branch.
-	// A nil map stands for all blocks of the node.
+	// heads has one head for the own member, each of the counterparties and each barred member. A head without a hash,
+	// from a cursor of format 2, is on the main branch. A nil map stands for all blocks of the node.
 	heads map[block.MemberID]block.ID
 	// forks has further heads of barred members, as far as they matter to a decision, and the marks of withoutMember.
 	forks    []block.ID
@@ -67,6 +67,8 @@ type Position struct {
 	unpublished block.ID
 	// getEncoding, unless it is nil, spares the streams that share the position its encoding.
 	getEncoding func() []byte
+	// stepNumber, unless it is 0, orders the positions that one tracker has shared.
+	stepNumber uint64
 }
 
 func newEmptyPosition() *Position {
@@ -74,11 +76,20 @@ func newEmptyPosition() *Position {
 }
 
 func (p *Position) clone() *Position {
-	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss, p.unpublished, nil}
+	cloned := p.withLoss(p.loss)
+	cloned.heads, cloned.forks, cloned.standing = maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing)
+	return cloned
 }
 
 func (p *Position) withLoss(lost loss) *Position {
-	return &Position{p.heads, p.forks, p.standing, lost, p.unpublished, nil}
+	return &Position{heads: p.heads, forks: p.forks, standing: p.standing, loss: lost, unpublished: p.unpublished}
+}
+
+// addMissingHead extends a position that is under construction by head, unless it has one of that creator.
+func (p *Position) addMissingHead(head block.ID) {
+	if head.Sequence > 0 && p.heads[head.Creator].Sequence == 0 {
+		p.heads[head.Creator] = head
+	}
 }
 
 // getLastRecord returns the sequence of the last block of self whose record a stream at the position has passed.
@@ -179,7 +190,8 @@ func (p *Position) addFork(view blockstore.View, id block.ID) error {
 }
 
 // merge adds to p what other has beyond it, so that a stream never moves back when it changes nodes. The revocations
-// are those of p: a watch starts only once its node has the documents of a sibling, and so all that were shown.
+// are those of p: a watch starts only once its node has the documents of a sibling, and so all that were shown. So are
+// the counterparties, since it has read all own records by then.
 func (p *Position) merge(view blockstore.View, other *Position) (*Position, error) {
 	if p.subsumes(other) {
 		return p, nil
@@ -195,7 +207,8 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 	}
 	forks := slices.DeleteFunc(slices.Clone(other.forks), isOmission)
 	for member, head := range other.heads {
-		if current := merged.heads[member]; head.Sequence > current.Sequence {
+		current, isFollowed := merged.heads[member]
+		if head.Sequence > current.Sequence && (isFollowed || merged.standing.isBarred(member)) {
 			merged.heads[member], head = head, current
 		}
 		if merged.standing.isBarred(member) && head.Hash != (block.Hash{}) {
@@ -212,18 +225,28 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 
 // subsumes is a sufficient condition for merge to add nothing.
 func (p *Position) subsumes(other *Position) bool {
-	for member, head := range other.heads {
-		// A barred member's branches must be compared by hash.
-		if current := p.heads[member]; head != current && (head.Sequence > current.Sequence || p.standing.isBarred(member)) {
+	// A barred member's branches must be compared by hash.
+	for member := range p.standing {
+		if head, isNamed := other.heads[member]; isNamed && head != p.heads[member] {
 			return false
+		}
+	}
+	if isEarlierStep := other.stepNumber != 0 && other.stepNumber <= p.stepNumber; !isEarlierStep {
+		for member, head := range other.heads {
+			if current, isFollowed := p.heads[member]; isFollowed && head.Sequence > current.Sequence {
+				return false
+			}
 		}
 	}
 	return other.unpublished == p.unpublished && maps.Equal(other.standing, p.standing) &&
 		slices.Equal(other.forks, p.forks)
 }
 
-// share makes a position that no goroutine changes any more encode itself only once.
-func (p *Position) share() {
+// share prepares a position that no goroutine changes any more for the streams. It then encodes itself only once.
+func (p *Position) share(previous *Position) {
+	if p.stepNumber = 1; previous != nil {
+		p.stepNumber += previous.stepNumber
+	}
 	unshared := *p
 	p.getEncoding = sync.OnceValue(func() []byte { return unshared.appendEncoding(nil) })
 }

@@ -19,6 +19,16 @@ type restoredProgress struct {
 	hasErasure bool
 }
 
+// mayHaveSeen reports whether the stream can have delivered the decision on proposal. A position omits a proposer whose
+// decisions were all erased or lost.
+func (p *restoredProgress) mayHaveSeen(proposal block.ID) bool {
+	end := p.getEnd()
+	if head, isFollowed := end.heads[proposal.Creator]; isFollowed {
+		return proposal.Sequence <= head.Sequence
+	}
+	return p.hasErasure || len(end.loss) > 0
+}
+
 // passRestore saves the cursor's progress if a restore has since lost records. A stream cannot follow their
 // decisions until they are imported again or a newer backup returns them, and then continues each from that progress.
 func (c *cursor) passRestore(current loss, self block.MemberID) {
@@ -111,5 +121,5 @@ func (s *Service) findDelivered(added *row, earlier *restoredProgress) (delivere
 	}) {
 		return end, false, err
 	}
-	return nil, id.Sequence <= end.heads[id.Creator].Sequence || slices.Min(keeping) <= end.getLastRecord(s.self), err
+	return nil, earlier.mayHaveSeen(id) || slices.Min(keeping) <= end.getLastRecord(s.self), err
 }

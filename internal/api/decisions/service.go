@@ -36,6 +36,8 @@ type Options struct {
 	Sequencer Sequencer
 	// GetHistory returns a number that changes with sequencer.Status.ClusterID.
 	GetHistory func() uint64
+	// IsUpgradeFinalized reports whether no node of protocol.V4 can get a cursor or the file any more.
+	IsUpgradeFinalized func() bool
 	// AreBlocksLost reports whether neither the node nor its neighbors hold any of some blocks.
 	AreBlocksLost func(context.Context, ...block.ID) (bool, error)
 	// Index must take its keys from Matcher.AppendKeys.
@@ -65,8 +67,9 @@ type Service struct {
 	searches interruptedSearches
 	sweeps   sweepPasses
 
-	getHistory    func() uint64
-	areBlocksLost func(context.Context, ...block.ID) (bool, error)
+	isUpgradeFinalized func() bool
+	getHistory         func() uint64
+	areBlocksLost      func(context.Context, ...block.ID) (bool, error)
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup
@@ -86,6 +89,7 @@ func Start(options Options) *Service {
 		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},
 	}
 	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost
+	s.isUpgradeFinalized = options.IsUpgradeFinalized
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

@@ -24,6 +24,7 @@ type Stream struct {
 	// Close must be called once.
 	Close  func()
 	cursor cursor
+	sent   sentCursor
 	// cursor.from covers revision, and cursor.to covers targetRevision, in the database that has generation.
 	revision, targetRevision, generation uint64
 	// remaining has the sequences that are left to visit on the way to cursor.to.
@@ -151,9 +152,6 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 	return lost, nil
 }
 
-// Cursor resumes after the changes that Read has delivered.
-func (w *Stream) Cursor() string { return w.cursor.encode(w.service.self) }
-
 // Wait returns when Read may have more changes, after it has reported that it has none, or after idleInterval. It fails
 // if the node cannot follow the decisions, since silence would then mislead.
 func (w *Stream) Wait(ctx context.Context) error {
@@ -243,7 +241,9 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 }
 
 func (w *Stream) deliverRow(visited *row, deliver func(*Change) bool) (isDelivered bool, _ error) {
-	w.moveTo(visited.record.Sequence)
+	if w.moveTo(visited.record.Sequence); visited.proposal != nil {
+		w.sent.recordVisit(visited.proposal.ID, w.service.listMembers(visited.proposal))
+	}
 	changes, err := w.service.listChanges(visited, &w.cursor)
 	if err != nil {
 		return false, err

@@ -246,7 +246,7 @@ func (t *tracker) publishResult(previous *stepResult, requestCount uint64) {
 		next.changed = make(chan struct{})
 		defer close(previous.changed)
 	}
-	next.position.share()
+	next.position.share(previous.position)
 	t.result.Store(next)
 	close(previous.advanced)
 }

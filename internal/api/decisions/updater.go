@@ -31,6 +31,9 @@ type updater struct {
 	// current is saved with the next transaction.
 	current checkpoint
 	version blockstore.Version
+	// counterparties was last read from the file at reloadedAt.
+	counterparties counterparties
+	reloadedAt     time.Time
 	// isLoaded is set once a step has applied what the matcher has missed before the database was open.
 	isLoaded bool
 	// isReevaluating is set if the last step has left rows of a sanctioned member to the next.
@@ -79,7 +82,10 @@ func (u *updater) load() error {
 	if err := u.database.view(u.matcher.loadExpected); err != nil {
 		return err
 	}
-	if err := u.matcher.matchLog(u.view, u.current.position); err != nil {
+	if err := u.reloadCounterparties(); err != nil {
+		return err
+	}
+	if err := u.matcher.matchLog(u.view, u.current.position, u.listOmitted()); err != nil {
 		return err
 	}
 	u.isMatching, u.savedAt = true, time.Now()
@@ -92,6 +98,11 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 		return false, diskspace.ErrExhausted
 	}
 	u.refusedBytes = 0
+	if time.Since(u.reloadedAt) >= saveInterval {
+		if err := u.reloadCounterparties(); err != nil {
+			return false, err
+		}
+	}
 	next, version, err := u.startBatch()
 	if err != nil {
 		return false, err
@@ -106,6 +117,7 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 	mayHaveRecords := lastOwnTagged > readSequence || isUrgent && next.position.standing.isBarred(u.self)
 	if isRequested || !u.isLoaded || mayHaveRecords {
 		hasBacklog, err = next.readRecords(ctx, readSequence+1)
+		u.addCounterparties(next)
 		if err == nil && !hasBacklog && time.Since(u.floorAt) >= floorInterval {
 			u.floorAt = time.Now()
 			u.finder.floors.add(floor{next.readSequence, indexEnd})
@@ -142,10 +154,13 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 	next.position.standing = readStanding(u.replica)
 	changedHeads, version := u.view.AppendChangedHeads(nil, u.version)
 	for _, changed := range changedHeads {
-		next.position.heads[changed.Creator] = u.view.Head(changed.Creator)
+		if u.isFollowed(changed.Creator, next.position.standing) {
+			next.position.heads[changed.Creator] = u.view.Head(changed.Creator)
+		}
 	}
 	hasMissedForks := !u.isLoaded && next.forkDigest != u.current.forkDigest
 	for member, lastGood := range next.position.standing {
+		next.position.addMissingHead(u.view.Head(member))
 		isNew, err := u.includeLastGood(next, lastGood)
 		if err != nil {
 			return nil, version, err
@@ -155,6 +170,11 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 		}
 	}
 	next.reevaluated = append(next.reevaluated, next.position.standing.listDifferences(u.current.position.standing)...)
+	for _, member := range next.reevaluated {
+		if !u.isFollowed(member, next.position.standing) {
+			delete(next.position.heads, member)
+		}
+	}
 	err := u.database.view(func(stored tables) error {
 		next.isReevaluating = len(stored.getReevaluations()) > 0
 		return nil

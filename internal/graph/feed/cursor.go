@@ -18,7 +18,7 @@ import (
 //
 //	version | frontier | [flags | [fork summary] | [index hint] | [repeated creators]]
 //
-// Any number of suffixes can follow, each suffixSeparator and a CursorChange in the same form.
+// Any number of suffixes can follow, each SuffixSeparator and a CursorChange in the same form.
 const (
 	cursorVersion = 1
 
@@ -152,12 +152,12 @@ func DecodeCursor(text string) (cursor Cursor, err error) {
 	if text == "" {
 		return Cursor{}, nil
 	}
-	text, suffixes, hasSuffixes := strings.Cut(text, suffixSeparator)
+	text, suffixes, hasSuffixes := strings.Cut(text, SuffixSeparator)
 	if cursor, err = decodePart(text); err != nil || !hasSuffixes {
 		return cursor, err
 	}
 	heads, later := cursor.Heads, []block.ID(nil)
-	for suffix := range strings.SplitSeq(suffixes, suffixSeparator) {
+	for suffix := range strings.SplitSeq(suffixes, SuffixSeparator) {
 		if cursor, err = decodePart(suffix); err != nil {
 			return Cursor{}, err
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// suffixSeparator precedes each suffix in the text of a cursor.
-const suffixSeparator = "~"
+// SuffixSeparator precedes each suffix in the text of a cursor.
+const SuffixSeparator = "~"
 
 // CursorChange leads from one cursor of a reader to a later one. Its size follows the creators whose blocks the reader
 // has passed meanwhile.
@@ -56,7 +56,7 @@ func JoinChanges(changes ...CursorChange) CursorChange {
 
 // EncodeSuffix returns what follows the text of the earlier cursor in a text of the later one. IsComplete must be false.
 // Nodes of protocol.V4 refuse such a text.
-func (c *CursorChange) EncodeSuffix() string { return suffixSeparator + c.Encode() }
+func (c *CursorChange) EncodeSuffix() string { return SuffixSeparator + c.Encode() }
 
 // advanceHeads puts each of later, which has one head per creator, in place of that creator's lower heads. It modifies
 // heads, and takes a pass over them only if their number changes.

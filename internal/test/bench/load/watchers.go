@@ -92,7 +92,8 @@ func (w *watcher) followBlocks(ctx context.Context) error {
 }
 
 func (w *watcher) followDecisions(ctx context.Context) error {
-	stream, err := w.options.Nodes[w.nodeIndex].WatchDecisions(ctx, &lacev1.WatchDecisionsRequest{Cursor: w.cursor})
+	request := &lacev1.WatchDecisionsRequest{Cursor: w.cursor, AcceptCursorSuffix: true}
+	stream, err := w.options.Nodes[w.nodeIndex].WatchDecisions(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -102,7 +103,9 @@ func (w *watcher) followDecisions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		w.cursor = response.GetCursor()
+		if w.cursor += response.GetCursorSuffix(); response.GetCursor() != "" {
+			w.cursor = response.GetCursor()
+		}
 		isSampled := false
 		for _, change := range response.GetChanges() {
 			if change.GetVerdict().GetVerdict() != lacev1.Verdict_VERDICT_COMMIT {
