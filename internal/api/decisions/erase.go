@@ -32,14 +32,14 @@ type ErasureRequest struct {
 // proposer could not close it afterwards, and a party could not read its outcome. A barred member may erase all.
 // If ctx ends with ErrCheckTimeout, a call with the same IDs continues it, until EndCheck.
 func (s *Service) CheckErasable(ctx context.Context, request ErasureRequest) error {
-	if readStanding(s.replica).isBarred(s.self) {
+	if s.getStanding().isBarred(s.self) {
 		return nil
 	}
 	sequences, err := s.selectPossiblyOpen(ctx, request.IDs)
 	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	check := erasureCheck{Service: s, ErasureRequest: request, others: s.listOtherMembers()}
+	check := erasureCheck{Service: s, ErasureRequest: request}
 	return s.searches.resume(ctx, request, sequences, func(remaining *selection) error {
 		for !remaining.isEmpty() {
 			if err := check.checkNextPage(ctx, remaining); err != nil {
@@ -99,7 +99,6 @@ func listSequences(ids []block.ID) []uint64 {
 type erasureCheck struct {
 	*Service
 	ErasureRequest
-	others []block.MemberID
 	// searchDeadline is set by the first search with Abandons.
 	searchDeadline     time.Time
 	hasAwaitedVerdicts bool
@@ -139,7 +138,7 @@ func (c *erasureCheck) checkNextPage(ctx context.Context, remaining *selection) 
 	if err != nil {
 		return err
 	}
-	for part := range slices.Chunk(records, max(maxSearchedAnswers/(len(c.others)+1), 1)) {
+	for part := range slices.Chunk(records, max(maxSearchedAnswers/len(c.replica.Roster().Members()), 1)) {
 		var answered map[block.ID]*decision.Proposal
 		err := c.searchAnswers(ctx, func(ctx context.Context) (err error) {
 			answered, err = c.findAnsweredUntagged(ctx, part)
@@ -166,12 +165,13 @@ func (c *erasureCheck) checkNextPage(ctx context.Context, remaining *selection) 
 	return nil
 }
 
-// findAnsweredUntagged returns the proposals of those records from Append that have an answer. Whoever holds a disclosure
-// can give one, under a tag that depends on the member, so this takes two keys for each record and member.
+// findAnsweredUntagged returns the proposals of those records from Append that have an answer and no published closing.
+// Whoever holds a disclosure can give one, under a tag that depends on the member, so each record without a closing takes
+// two keys for each member. journal/disclosure-marks.md says why no index avoids that.
 func (c *erasureCheck) findAnsweredUntagged(
 	ctx context.Context,
 	records []*record,
-) (answered map[block.ID]*decision.Proposal, _ error) {
+) (map[block.ID]*decision.Proposal, error) {
 	var lookups []lookup
 	for _, candidate := range records {
 		if len(candidate.Tags) > 0 || candidate.State != sequencer.ContentAvailable {
@@ -180,15 +180,22 @@ func (c *erasureCheck) findAnsweredUntagged(
 		// Nobody can answer terms that do not open.
 		disclosure := &block.Disclosure{Block: candidate.ID, Terms: &candidate.Record.Terms}
 		if proposal, err := decision.OpenProposal(disclosure); err == nil {
-			lookups = append(lookups, newLookup(&row{proposal: proposal}, c.others...))
+			lookups = append(lookups, newLookup(&row{proposal: proposal}, c.self))
 		}
 	}
-	answered = map[block.ID]*decision.Proposal{}
+	// After a failure, awaitVerdictsOnce or the second query names the cause.
+	if len(lookups) > 0 && c.finder.runLookups(ctx, lookups) == nil {
+		lookups = slices.DeleteFunc(lookups, func(l lookup) bool { return len(l.row.answers) > 0 })
+	}
 	if len(lookups) == 0 {
-		return answered, nil
+		return nil, nil
 	}
 	if err := c.awaitVerdictsOnce(ctx); err != nil {
 		return nil, err
+	}
+	answered, others := map[block.ID]*decision.Proposal{}, c.listOtherMembers()
+	for i := range lookups {
+		lookups[i] = newLookup(&row{proposal: lookups[i].row.proposal}, others...)
 	}
 	err := c.finder.runLookups(ctx, lookups)
 	for _, l := range lookups {
@@ -214,7 +221,7 @@ func (c *erasureCheck) checkClosed(ctx context.Context, proposal *decision.Propo
 	// Most proposals that are erased are closed, which needs no search for every member's answer.
 	var current *Decision
 	evaluate := func(ctx context.Context) (err error) {
-		current, err = c.evaluateAt(ctx, proposal, &Position{standing: readStanding(c.replica)})
+		current, err = c.evaluateAt(ctx, proposal, &Position{standing: c.getStanding()})
 		return err
 	}
 	if err := c.searchAnswers(ctx, evaluate); err != nil || current != nil && current.Closing != nil {

@@ -148,6 +148,23 @@ func TestWorkOfAnErasureIsIndependentOfOtherMembers(t *testing.T) {
 	}
 }
 
+// Every search of all members follows a call of AwaitVerdicts.
+func TestOnlyRecordsThatAnyMemberMayStillAnswerAreSearched(t *testing.T) {
+	for _, memberCount := range []int{10, 100} {
+		n := newWorld(t, memberCount).startNode()
+		ids, disclosed := n.appendUntagged(1)
+		searchCount := 0
+		countSearch := func() error { searchCount++; return nil }
+		must(t, n.checkErasable(t.Context(), ids, countSearch))
+		answer(n.chains[1], disclosed, block.VerdictApprove)
+		testnetwork.Must(n.decideOn(disclosed, block.VerdictCancel))
+		n.receive(n.chains...)
+		if must(t, n.checkErasable(t.Context(), ids, countSearch)); searchCount != 1 {
+			t.Errorf("among %d members, the checks take %d searches, expected 1 before the closing", memberCount, searchCount)
+		}
+	}
+}
+
 // interruptingSequencer calls cancel at the second read of content, which it leaves unanswered.
 type interruptingSequencer struct {
 	Sequencer

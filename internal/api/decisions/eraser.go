@@ -53,7 +53,7 @@ type barring struct {
 
 // removeErased deletes the rows that own blocks after those of current, which no step has read, have erased.
 func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
-	latest := barring{readStanding(e.replica).isBarred(e.self), len(e.replica.Roster().ListVoidAmendments())}
+	latest := barring{e.getStanding().isBarred(e.self), len(e.replica.Roster().ListVoidAmendments())}
 	if latest != e.barring {
 		e.barring, e.isSweepDue, e.sweptTaggedSequence, e.nextCheck = latest, true, 0, time.Time{}
 	}

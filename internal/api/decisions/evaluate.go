@@ -74,7 +74,7 @@ func (s *Service) EvaluateMembers(
 	proposal *decision.Proposal,
 	others []block.MemberID,
 ) (*Decision, error) {
-	result, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)}, others...)
+	result, err := s.evaluateAt(ctx, proposal, &Position{standing: s.getStanding()}, others...)
 	if err != nil {
 		return nil, err
 	}

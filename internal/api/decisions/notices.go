@@ -141,7 +141,7 @@ func (w *Stream) waitForNotices(ctx context.Context) error {
 	s, expected, history := w.service, w.cursor.notices, w.service.getHistory()+1
 	isSameHistory := w.cursor.noticeHistory == history
 	w.cursor.noticeHistory = history
-	if expected.count == 0 || !readStanding(s.replica).isBarred(s.self) {
+	if expected.count == 0 || !s.getStanding().isBarred(s.self) {
 		return nil
 	}
 	deadline := time.Now().Add(s.tracker.catchUpTimeout)

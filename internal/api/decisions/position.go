@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/roster"
 )
 
 // maxEncodedCount bounds each list of a decoded position or row.
@@ -19,16 +20,29 @@ const maxEncodedCount = 1 << 24
 // of a member which is only convicted has no hash either. A conviction never ends, but a revocation can lose its effect.
 type standing map[block.MemberID]block.ID
 
-func readStanding(replica Replica) standing {
+// cachedStanding has the standing that follows from roster and proofs.
+type cachedStanding struct {
+	roster *roster.Roster
+	proofs []*block.EquivocationProof
+	barred standing
+}
+
+// getStanding returns the current standing, which the caller must not modify. It passes over the members only after a change.
+func (s *Service) getStanding() standing {
+	proofs, current := s.replica.Evidence(), s.replica.Roster()
+	if cached := s.standing.Load(); cached != nil && cached.roster == current && slices.Equal(cached.proofs, proofs) {
+		return cached.barred
+	}
 	barred := standing{}
-	for _, proof := range replica.Evidence() {
+	for _, proof := range proofs {
 		barred[proof.Offender()] = block.ID{Creator: proof.Offender()}
 	}
-	for _, member := range replica.Roster().Members() {
+	for _, member := range current.Members() {
 		if member.Revocation != nil {
 			barred[member.ID] = *member.Revocation
 		}
 	}
+	s.standing.Store(&cachedStanding{current, proofs, barred})
 	return barred
 }
 

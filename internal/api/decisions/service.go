@@ -66,6 +66,7 @@ type Service struct {
 	space    *diskspace.Budget
 	searches interruptedSearches
 	sweeps   sweepPasses
+	standing atomic.Pointer[cachedStanding]
 
 	isUpgradeFinalized func() bool
 	getHistory         func() uint64

@@ -133,7 +133,7 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) (lost [
 			return nil, ctx.Err()
 		}
 	}
-	barred := readStanding(s.replica)
+	barred := s.getStanding()
 	var awaited []block.ID
 	for _, head := range missing {
 		isReplaced := head.Creator != s.self && head.Sequence <= s.view.Head(head.Creator).Sequence

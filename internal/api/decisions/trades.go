@@ -102,7 +102,7 @@ func (s *Service) EvaluateBinding(ctx context.Context, binding *TradeBinding) (c
 		}
 	}
 	answers := append(slices.Clip(shown.Answers), Answer{Answer: own})
-	return newDecision(proposal, answers, readStanding(s.replica)), shown, nil
+	return newDecision(proposal, answers, s.getStanding()), shown, nil
 }
 
 // GetVerdict returns the first verdict of member, whether or not it counts, or 0.

@@ -151,7 +151,7 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 	// The end is read before the heads, so they cover every main-branch block before it.
 	next.forkDigest, next.logEnd = u.view.GetDigest(u.view.ListForked())
 	next.position = u.current.position.clone()
-	next.position.standing = readStanding(u.replica)
+	next.position.standing = u.getStanding()
 	changedHeads, version := u.view.AppendChangedHeads(nil, u.version)
 	for _, changed := range changedHeads {
 		if u.isFollowed(changed.Creator, next.position.standing) {
