@@ -62,6 +62,31 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value | humanize }} blocks that {{ $labels.peer }} advertises."
           action: Check the node's CPU, disk and network. If only one peer is ahead, its claim may be false.
 
+      - alert: LaceSlow
+        # The maximum joins slowdowns that recur within a minute. LaceNodeDown and LaceSiblingMissing cover a silent node.
+        expr: max by (job, cause, subject) (max_over_time(lace_slowdown{cause!~"silent_node|peer_link"}[1m])) == 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} is slow ({{ $labels.cause }})."
+          action: Run lace status, which gives the times and what to check. The cause "stage" is the effect of any other.
+
+      - alert: LaceSlowPeer
+        expr: max by (job, subject) (max_over_time(lace_slowdown{cause="peer_link"}[1m])) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Round trips to {{ $labels.subject }} take much longer than usual."
+          action: Run lace status --links. Check the route to that member, or ask it whether its nodes are overloaded.
+
+      - alert: LaceAppendLatency
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(lace_stage_duration_seconds_bucket{stage="append"}[5m]))) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The slowest 1% of the appends take over {{ $value | humanizeDuration }}."
+          action: Run lace status --times, and compare the stages and the nodes.
+
       - alert: LaceNoPeers
         expr: sum by (job) (lace_links{kind!="sibling"}) == 0
         for: 1m

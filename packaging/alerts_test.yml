@@ -243,3 +243,25 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 5m
         exp_samples: [{ labels: 'ALERTS{alertname="LaceNoNodeReady",alertstate="firing",job="lace",severity="critical"}', value: 1 }]
+
+  - name: a recurring slowdown raises its alert, and a single one does not
+    interval: 15s
+    input_series:
+      - { series: 'lace_slowdown{job="lace",instance="a"}', values: 0x80 }
+      - { series: 'lace_slowdown{job="lace",instance="a",cause="pause",subject="own/1"}', values: 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1x64 }
+      - { series: 'lace_slowdown{job="lace",instance="a",cause="disk",subject="own/2"}', values: 1 1 stale }
+      - { series: 'lace_slowdown{job="lace",instance="a",cause="silent_node",subject="own/2"}', values: 1x80 }
+      - { series: 'lace_slowdown{job="lace",instance="a",cause="peer_link",subject="far"}', values: 1x80 }
+      - { series: 'lace_stage_duration_seconds_bucket{job="lace",instance="a",stage="append",le="0.128"}', values: 0+95x80 }
+      - { series: 'lace_stage_duration_seconds_bucket{job="lace",instance="a",stage="append",le="1.024"}', values: 0+100x80 }
+      - { series: 'lace_stage_duration_seconds_bucket{job="lace",instance="a",stage="append",le="+Inf"}', values: 0+100x80 }
+    promql_expr_test:
+      - expr: count by (alertname, subject) (max_over_time(ALERTS{alertname=~"LaceSlow.*|LaceAppend.*",alertstate="firing"}[5m]))
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="LaceSlow",subject="own/1"}', value: 1 }]
+      - expr: count by (alertname, subject) (ALERTS{alertname=~"LaceSlow.*|LaceAppend.*",alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - { labels: '{alertname="LaceSlow",subject="own/1"}', value: 1 }
+          - { labels: '{alertname="LaceSlowPeer",subject="far"}', value: 1 }
+          - { labels: '{alertname="LaceAppendLatency"}', value: 1 }

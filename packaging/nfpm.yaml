@@ -17,6 +17,7 @@ contents:
   - { src: dist/staging/lace, dst: /usr/bin/lace }
   - { src: packaging/lace.service, dst: /lib/systemd/system/lace.service }
   - { src: packaging/alerts.yml, dst: /usr/share/lace/alerts.yml }
+  - { src: packaging/dashboard.json, dst: /usr/share/lace/dashboard.json }
   - { src: dist/staging/bash, dst: /usr/share/bash-completion/completions/lace }
   - { src: dist/staging/zsh, dst: /usr/share/zsh/vendor-completions/_lace }
   - { src: dist/staging/fish, dst: /usr/share/fish/vendor_completions.d/lace.fish }

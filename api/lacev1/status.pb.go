@@ -109,7 +109,13 @@ type GetStatusResponse struct {
 	// The version below which no node of the organization can run. New storage formats wait for it.
 	FinalizedVersion uint32 `protobuf:"varint,41,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
 	// For how long acknowledged appends and erasures have not reached the continuous backup. Unset without one.
-	BackupAge     *durationpb.Duration `protobuf:"bytes,50,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
+	BackupAge *durationpb.Duration `protobuf:"bytes,50,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
+	// The stages of appends and blocks at this node, in their order.
+	Stages []*Timing `protobuf:"bytes,60,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The calls that have ended recently, except streams. StreamAppend counts each batch.
+	Calls []*Timing `protobuf:"bytes,61,rep,name=calls,proto3" json:"calls,omitempty"`
+	// What is slow at any of the three nodes. Causes precede the stages that they delay.
+	Slowdowns     []*Slowdown `protobuf:"bytes,62,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +360,177 @@ func (x *GetStatusResponse) GetBackupAge() *durationpb.Duration {
 	return nil
 }
 
+func (x *GetStatusResponse) GetStages() []*Timing {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCalls() []*Timing {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSlowdowns() []*Slowdown {
+	if x != nil {
+		return x.Slowdowns
+	}
+	return nil
+}
+
+// Timing describes the operations that have ended in the last 10 s, with or without success.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Count uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Both are accurate to 12.5%, and unset if count is 0.
+	Median *durationpb.Duration `protobuf:"bytes,3,opt,name=median,proto3" json:"median,omitempty"`
+	P99    *durationpb.Duration `protobuf:"bytes,4,opt,name=p99,proto3" json:"p99,omitempty"`
+	// For how long the oldest unfinished operation has been in the stage. Unset without one, and for calls.
+	LongestWait   *durationpb.Duration `protobuf:"bytes,5,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
+	Slow          bool                 `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_lacev1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Timing) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Timing) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Timing) GetMedian() *durationpb.Duration {
+	if x != nil {
+		return x.Median
+	}
+	return nil
+}
+
+func (x *Timing) GetP99() *durationpb.Duration {
+	if x != nil {
+		return x.P99
+	}
+	return nil
+}
+
+func (x *Timing) GetLongestWait() *durationpb.Duration {
+	if x != nil {
+		return x.LongestWait
+	}
+	return nil
+}
+
+func (x *Timing) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+type Slowdown struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of pause, cpu, disk, silent_node, sibling_link, uplink, peer_link and stage.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// A node such as "alder-bank/1", a link such as "alder-bank/0-1", a peer's name or a stage.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// What was measured and what to check, for an operator.
+	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowdown) Reset() {
+	*x = Slowdown{}
+	mi := &file_lacev1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowdown) ProtoMessage() {}
+
+func (x *Slowdown) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
+func (*Slowdown) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Slowdown) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Slowdown) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Slowdown) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // ClusterStatus describes the Raft group that orders the own chain.
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +559,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[2]
+	mi := &file_lacev1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +571,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[2]
+	mi := &file_lacev1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +584,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{2}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterStatus) GetRole() string {
@@ -495,23 +672,29 @@ func (x *ClusterStatus) GetId() string {
 }
 
 type LinkStatus struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Member            string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	MemberName        string                 `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	NodeIndex         uint32                 `protobuf:"varint,3,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
-	Standby           bool                   `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	RoundTrip         *durationpb.Duration   `protobuf:"bytes,5,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
-	LagBlocks         uint64                 `protobuf:"varint,6,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
-	SubscriptionCount uint32                 `protobuf:"varint,7,opt,name=subscription_count,json=subscriptionCount,proto3" json:"subscription_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Member     string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	MemberName string                 `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	NodeIndex  uint32                 `protobuf:"varint,3,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	Standby    bool                   `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The lowest of the last 20 s.
+	RoundTrip         *durationpb.Duration `protobuf:"bytes,5,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	LagBlocks         uint64               `protobuf:"varint,6,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
+	SubscriptionCount uint32               `protobuf:"varint,7,opt,name=subscription_count,json=subscriptionCount,proto3" json:"subscription_count,omitempty"`
 	// The highest protocol version that both ends speak.
 	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mean of the last 5 s, or the wait for an overdue keepalive. For a sibling, the slower of its two connections.
+	CurrentRoundTrip *durationpb.Duration `protobuf:"bytes,11,opt,name=current_round_trip,json=currentRoundTrip,proto3" json:"current_round_trip,omitempty"`
+	// The lowest of the last 12 to 24 hours, beside which the link is slow or not.
+	UsualRoundTrip *durationpb.Duration `protobuf:"bytes,12,opt,name=usual_round_trip,json=usualRoundTrip,proto3" json:"usual_round_trip,omitempty"`
+	Slow           bool                 `protobuf:"varint,13,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[3]
+	mi := &file_lacev1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +706,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[3]
+	mi := &file_lacev1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +719,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{3}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkStatus) GetMember() string {
@@ -595,6 +778,27 @@ func (x *LinkStatus) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *LinkStatus) GetCurrentRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.CurrentRoundTrip
+	}
+	return nil
+}
+
+func (x *LinkStatus) GetUsualRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.UsualRoundTrip
+	}
+	return nil
+}
+
+func (x *LinkStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type DownLink struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Member     string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -608,7 +812,7 @@ type DownLink struct {
 
 func (x *DownLink) Reset() {
 	*x = DownLink{}
-	mi := &file_lacev1_status_proto_msgTypes[4]
+	mi := &file_lacev1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +824,7 @@ func (x *DownLink) String() string {
 func (*DownLink) ProtoMessage() {}
 
 func (x *DownLink) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[4]
+	mi := &file_lacev1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +837,7 @@ func (x *DownLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownLink.ProtoReflect.Descriptor instead.
 func (*DownLink) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{4}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DownLink) GetMember() string {
@@ -673,7 +877,7 @@ type MemberStatus struct {
 	HeadSequence uint64 `protobuf:"varint,3,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	// The blocks that a neighbor advertises and the node lacks. Without lag_known it is only a lower bound.
 	LagBlocks uint64 `protobuf:"varint,4,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
-	// Whether the node is current and has a route to the member.
+	// Whether the node is current, is not stalled, and has a route to the member.
 	LagKnown bool `protobuf:"varint,5,opt,name=lag_known,json=lagKnown,proto3" json:"lag_known,omitempty"`
 	// Since when no neighbor has advertised a route to the member.
 	UnreachableSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=unreachable_since,json=unreachableSince,proto3" json:"unreachable_since,omitempty"`
@@ -686,7 +890,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[5]
+	mi := &file_lacev1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +902,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[5]
+	mi := &file_lacev1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +915,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{5}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberStatus) GetId() string {
@@ -787,7 +991,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1003,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1016,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuotaStatus) GetBaseBytes() uint64 {
@@ -861,7 +1065,7 @@ type RetiredKey struct {
 
 func (x *RetiredKey) Reset() {
 	*x = RetiredKey{}
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1077,7 @@ func (x *RetiredKey) String() string {
 func (*RetiredKey) ProtoMessage() {}
 
 func (x *RetiredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1090,7 @@ func (x *RetiredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredKey.ProtoReflect.Descriptor instead.
 func (*RetiredKey) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetiredKey) GetKey() string {
@@ -915,7 +1119,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1131,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1144,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatchUpStatus) GetActive() bool {
@@ -981,7 +1185,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1197,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1210,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRosterRequest) GetCursor() string {
@@ -1031,7 +1235,7 @@ type GetRosterResponse struct {
 
 func (x *GetRosterResponse) Reset() {
 	*x = GetRosterResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1247,7 @@ func (x *GetRosterResponse) String() string {
 func (*GetRosterResponse) ProtoMessage() {}
 
 func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1260,7 @@ func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRosterResponse) GetNetworkId() string {
@@ -1110,7 +1314,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_lacev1_status_proto_msgTypes[11]
+	mi := &file_lacev1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1326,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[11]
+	mi := &file_lacev1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1339,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{11}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetId() string {
@@ -1199,7 +1403,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[12]
+	mi := &file_lacev1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1415,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[12]
+	mi := &file_lacev1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1428,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{12}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListEvidenceRequest) GetIncludeOwnReferences() bool {
@@ -1253,7 +1457,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[13]
+	mi := &file_lacev1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1469,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[13]
+	mi := &file_lacev1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1482,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{13}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1319,7 +1523,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_lacev1_status_proto_msgTypes[14]
+	mi := &file_lacev1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1535,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[14]
+	mi := &file_lacev1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1548,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{14}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Evidence) GetOffender() string {
@@ -1387,7 +1591,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xcb\v\n" +
+	"\x10GetStatusRequest\"\xcc\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1426,13 +1630,27 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x10protocol_version\x18( \x01(\rR\x0fprotocolVersion\x12+\n" +
 	"\x11finalized_version\x18) \x01(\rR\x10finalizedVersion\x128\n" +
 	"\n" +
-	"backup_age\x182 \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\x1a;\n" +
+	"backup_age\x182 \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\x12'\n" +
+	"\x06stages\x18< \x03(\v2\x0f.lace.v1.TimingR\x06stages\x12%\n" +
+	"\x05calls\x18= \x03(\v2\x0f.lace.v1.TimingR\x05calls\x12/\n" +
+	"\tslowdowns\x18> \x03(\v2\x11.lace.v1.SlowdownR\tslowdowns\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
 	"\x1cReceivedBlocksByCreatorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x01\n" +
+	"\x06Timing\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x121\n" +
+	"\x06median\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06median\x12+\n" +
+	"\x03p99\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03p99\x12<\n" +
+	"\flongest_wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\x12\x12\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slow\"\\\n" +
+	"\bSlowdown\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xaf\x03\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12&\n" +
 	"\fleader_index\x18\x02 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x12\n" +
@@ -1448,7 +1666,7 @@ const file_lacev1_status_proto_rawDesc = "" +
 	" \x01(\x04R\x0ependingRepairs\x12\x16\n" +
 	"\x06paired\x18\v \x01(\bR\x06paired\x12\x0e\n" +
 	"\x02id\x18\f \x01(\tR\x02idB\x0f\n" +
-	"\r_leader_index\"\xb1\x02\n" +
+	"\r_leader_index\"\xd3\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
@@ -1463,7 +1681,10 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"lag_blocks\x18\x06 \x01(\x04R\tlagBlocks\x12-\n" +
 	"\x12subscription_count\x18\a \x01(\rR\x11subscriptionCount\x12)\n" +
 	"\x10protocol_version\x18\n" +
-	" \x01(\rR\x0fprotocolVersion\"\x94\x01\n" +
+	" \x01(\rR\x0fprotocolVersion\x12G\n" +
+	"\x12current_round_trip\x18\v \x01(\v2\x19.google.protobuf.DurationR\x10currentRoundTrip\x12C\n" +
+	"\x10usual_round_trip\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0eusualRoundTrip\x12\x12\n" +
+	"\x04slow\x18\r \x01(\bR\x04slow\"\x94\x01\n" +
 	"\bDownLink\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -1541,51 +1762,61 @@ func file_lacev1_status_proto_rawDescGZIP() []byte {
 	return file_lacev1_status_proto_rawDescData
 }
 
-var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_lacev1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: lace.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 1: lace.v1.GetStatusResponse
-	(*ClusterStatus)(nil),         // 2: lace.v1.ClusterStatus
-	(*LinkStatus)(nil),            // 3: lace.v1.LinkStatus
-	(*DownLink)(nil),              // 4: lace.v1.DownLink
-	(*MemberStatus)(nil),          // 5: lace.v1.MemberStatus
-	(*QuotaStatus)(nil),           // 6: lace.v1.QuotaStatus
-	(*RetiredKey)(nil),            // 7: lace.v1.RetiredKey
-	(*CatchUpStatus)(nil),         // 8: lace.v1.CatchUpStatus
-	(*GetRosterRequest)(nil),      // 9: lace.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),     // 10: lace.v1.GetRosterResponse
-	(*Member)(nil),                // 11: lace.v1.Member
-	(*ListEvidenceRequest)(nil),   // 12: lace.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),  // 13: lace.v1.ListEvidenceResponse
-	(*Evidence)(nil),              // 14: lace.v1.Evidence
-	nil,                           // 15: lace.v1.GetStatusResponse.CountersEntry
-	nil,                           // 16: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*Timing)(nil),                // 2: lace.v1.Timing
+	(*Slowdown)(nil),              // 3: lace.v1.Slowdown
+	(*ClusterStatus)(nil),         // 4: lace.v1.ClusterStatus
+	(*LinkStatus)(nil),            // 5: lace.v1.LinkStatus
+	(*DownLink)(nil),              // 6: lace.v1.DownLink
+	(*MemberStatus)(nil),          // 7: lace.v1.MemberStatus
+	(*QuotaStatus)(nil),           // 8: lace.v1.QuotaStatus
+	(*RetiredKey)(nil),            // 9: lace.v1.RetiredKey
+	(*CatchUpStatus)(nil),         // 10: lace.v1.CatchUpStatus
+	(*GetRosterRequest)(nil),      // 11: lace.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),     // 12: lace.v1.GetRosterResponse
+	(*Member)(nil),                // 13: lace.v1.Member
+	(*ListEvidenceRequest)(nil),   // 14: lace.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),  // 15: lace.v1.ListEvidenceResponse
+	(*Evidence)(nil),              // 16: lace.v1.Evidence
+	nil,                           // 17: lace.v1.GetStatusResponse.CountersEntry
+	nil,                           // 18: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_lacev1_status_proto_depIdxs = []int32{
-	2,  // 0: lace.v1.GetStatusResponse.cluster:type_name -> lace.v1.ClusterStatus
-	3,  // 1: lace.v1.GetStatusResponse.links:type_name -> lace.v1.LinkStatus
-	8,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
-	15, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
-	16, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	17, // 5: lace.v1.GetStatusResponse.peers_lost_at:type_name -> google.protobuf.Timestamp
-	4,  // 6: lace.v1.GetStatusResponse.down_links:type_name -> lace.v1.DownLink
-	5,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
-	7,  // 8: lace.v1.GetStatusResponse.retired_keys:type_name -> lace.v1.RetiredKey
-	18, // 9: lace.v1.GetStatusResponse.decision_lag:type_name -> google.protobuf.Duration
-	18, // 10: lace.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
-	18, // 11: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	17, // 12: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
-	17, // 13: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
-	6,  // 14: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
-	11, // 15: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	14, // 16: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: lace.v1.GetStatusResponse.cluster:type_name -> lace.v1.ClusterStatus
+	5,  // 1: lace.v1.GetStatusResponse.links:type_name -> lace.v1.LinkStatus
+	10, // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
+	17, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
+	18, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	19, // 5: lace.v1.GetStatusResponse.peers_lost_at:type_name -> google.protobuf.Timestamp
+	6,  // 6: lace.v1.GetStatusResponse.down_links:type_name -> lace.v1.DownLink
+	7,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
+	9,  // 8: lace.v1.GetStatusResponse.retired_keys:type_name -> lace.v1.RetiredKey
+	20, // 9: lace.v1.GetStatusResponse.decision_lag:type_name -> google.protobuf.Duration
+	20, // 10: lace.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
+	2,  // 11: lace.v1.GetStatusResponse.stages:type_name -> lace.v1.Timing
+	2,  // 12: lace.v1.GetStatusResponse.calls:type_name -> lace.v1.Timing
+	3,  // 13: lace.v1.GetStatusResponse.slowdowns:type_name -> lace.v1.Slowdown
+	20, // 14: lace.v1.Timing.median:type_name -> google.protobuf.Duration
+	20, // 15: lace.v1.Timing.p99:type_name -> google.protobuf.Duration
+	20, // 16: lace.v1.Timing.longest_wait:type_name -> google.protobuf.Duration
+	20, // 17: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	20, // 18: lace.v1.LinkStatus.current_round_trip:type_name -> google.protobuf.Duration
+	20, // 19: lace.v1.LinkStatus.usual_round_trip:type_name -> google.protobuf.Duration
+	19, // 20: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	19, // 21: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	8,  // 22: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
+	13, // 23: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	16, // 24: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }
@@ -1593,14 +1824,14 @@ func file_lacev1_status_proto_init() {
 	if File_lacev1_status_proto != nil {
 		return
 	}
-	file_lacev1_status_proto_msgTypes[2].OneofWrappers = []any{}
+	file_lacev1_status_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_status_proto_rawDesc), len(file_lacev1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,9 @@ import (
 
 const (
 	// nodeCallTimeout includes the 5 s that each name server which is down adds to a lookup.
-	nodeCallTimeout    = 15 * time.Second
+	nodeCallTimeout = 15 * time.Second
+	// silentNodeTimeout is the further wait for a node that both siblings report as silent.
+	silentNodeTimeout  = 3 * time.Second
 	statusPollInterval = 250 * time.Millisecond
 )
 
@@ -48,12 +50,13 @@ func newStatusCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of the organization's nodes",
-		Long: `Show the state of each of the three nodes. It fails if no node answers or, with --wait,
-if the nodes are not all ready and caught up in time.`,
+		Long: `Show the state of each of the three nodes, their current times, and what is slow. It fails
+if no node answers or, with --wait, if the nodes are not all ready and caught up in time.`,
 		Args: cobra.NoArgs,
 	}
 	wait := command.Flags().Duration("wait", 0, "wait this long until every node is ready and has caught up")
 	showsLinks := command.Flags().Bool("links", false, "list every link")
+	showsTimes := command.Flags().Bool("times", false, "list the current times of every stage and API call")
 	showsMembers := command.Flags().Bool(
 		"members",
 		false,
@@ -72,6 +75,8 @@ if the nodes are not all ready and caught up in time.`,
 		}
 		return errors.Join(err, env.printResult(status, func(w io.Writer) {
 			status.writeNodes(w)
+			status.writeSlowdowns(w)
+			status.writeTimes(w, *showsTimes)
 			status.writeUpgrade(w)
 			status.writeDownLinks(w)
 			status.writeMembers(w, *showsMembers)
@@ -124,7 +129,10 @@ func callNodes[Response nodeResponse](
 	return responses, errs
 }
 
-var errNodeNotReached = errors.New("no endpoint of the profile reached this node; list each node's own address")
+var (
+	errNodeNotReached = errors.New("no endpoint of the profile reached this node; list each node's own address")
+	errNodeSilent     = fmt.Errorf("timeout %s after a sibling's answer", silentNodeTimeout)
+)
 
 // joinNodeErrors joins errors by node index.
 func joinNodeErrors(errs []error) error {
@@ -139,9 +147,18 @@ func joinNodeErrors(errs []error) error {
 
 // getClusterStatus fails only if no node answers.
 func getClusterStatus(ctx context.Context, api *client.Client) (*clusterStatus, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	responses, errs := callNodes(ctx, api,
 		func(ctx context.Context, node lacev1.LaceServiceClient) (*lacev1.GetStatusResponse, error) {
-			return node.GetStatus(ctx, &lacev1.GetStatusRequest{})
+			response, err := node.GetStatus(ctx, &lacev1.GetStatusRequest{})
+			if reportsSilentSibling(response) {
+				time.AfterFunc(silentNodeTimeout, func() { cancel(errNodeSilent) })
+			}
+			if err != nil && errors.Is(context.Cause(ctx), errNodeSilent) {
+				return nil, errNodeSilent
+			}
+			return response, err
 		})
 	status := &clusterStatus{Ready: true}
 	for nodeIndex, response := range responses {

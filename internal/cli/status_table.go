@@ -132,7 +132,7 @@ func (c *clusterStatus) writeLinks(w io.Writer) {
 			}
 			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%d\t%s\t%s\t%d\n",
 				node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind, getProtocolVersion(link),
-				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), lag, link.GetSubscriptionCount())
+				formatRoundTrip(link), lag, link.GetSubscriptionCount())
 		}
 	}
 }

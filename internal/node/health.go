@@ -133,6 +133,7 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 		status.Problems = append(status.Problems, "the last reload failed, so the earlier credentials stay in use: "+
 			strings.ReplaceAll((*failure).Error(), "\n", "; "))
 	}
+	status.Diagnosis = i.node.monitor.Diagnose(i.node.getMemberName)
 	status.FinalizedVersion = i.Finalized.Get()
 	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
 	status.Problems = slices.Concat(status.Problems, i.listSiteProblems(), i.listBackupProblems())
@@ -188,8 +189,9 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 		HasReloadFailed:  n.reloadFailure.Load() != nil,
 		HasDiscardedData: n.hasDiscardedData.Load(),
 		IsDiskFull:       n.space.budget.IsLow(),
-		LongStepCount:    n.watchdog.CountLongSteps(),
-		Self:             setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
+		Diagnosis:        n.monitor.Diagnose(n.getMemberName), GetMemberName: n.getMemberName,
+		LongStepCount: n.watchdog.CountLongSteps(),
+		Self:          setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.GetAPICertificateExpiry(),
 	}
 	if opened := n.instance.Load(); opened != nil {

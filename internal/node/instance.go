@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/keytable"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/backup"
@@ -124,6 +125,7 @@ func (i *instance) startAPI() (err error) {
 		GetReadStall:  n.reads.getStall,
 		GetHostStatus: i.getHostStatus,
 		Finalized:     i.Finalized,
+		Calls:         n.calls,
 
 		ReadBackupIndex:      i.readBackupIndex,
 		CheckMeshCertificate: i.checkMeshCertificate,
@@ -173,7 +175,7 @@ func (i *instance) startTransport() error {
 		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
 		UnverifiedDocumentHandler: i.Replica.NewUnverifiedDocumentHandler(), Identify: pki.Identify,
 		MayAcceptUnverified: func() bool { return i.Sequencer.Status().IsRestored },
-		Counters:            &n.traffic, Logger: n.logger.With("component", "transport"),
+		Counters:            &n.traffic, Monitor: n.monitor, Logger: n.logger.With("component", "transport"),
 	})
 	i.setTargets(<-i.targets)
 	return nil
@@ -262,5 +264,8 @@ func (i *instance) close() error {
 	}
 	i.sequencerLoop.Stop()
 	i.replicaLoop.Stop()
+	for span := range stagetrace.SpanCount {
+		i.node.stages.Cancel(span)
+	}
 	return errors.Join(err, i.Core.Close())
 }

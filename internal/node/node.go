@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/api/apiport"
+	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/api/diagnosis"
 	"github.com/salvora/blocklace/internal/base/badsector"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
 	"github.com/salvora/blocklace/internal/base/cpuload"
@@ -77,6 +79,8 @@ type node struct {
 	reads     *readMonitor
 	cpuLoad   cpuload.Meter
 	stages    stagetrace.Recorder
+	calls     apiserver.CallDurations
+	monitor   *diagnosis.Monitor
 	traffic   transport.Counters
 	watchdog  eventloop.Watchdog
 	metrics   *metrics.Registry
@@ -128,8 +132,12 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	if err := n.space.reserve.ReleaseForStart(); err != nil {
 		n.logger.Warn("the start may fail for lack of disk space", "error", err)
 	}
+	n.calls = apiserver.NewCallDurations()
+	n.monitor = diagnosis.NewMonitor(diagnosis.Options{
+		Self: setup.Self, Stages: &n.stages, Calls: n.calls, GetState: n.getDiagnosisState,
+	})
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
-	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
+	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path, &n.monitor.OwnSyncs)
 	isArchivePath := func(string) bool { return false }
 	if archive := LocateArchive(&settings.Graph, setup.Self); archive != "" {
 		guarded := newArchiveFS(n.options.FS, archive)
@@ -158,6 +166,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		})
 	})
 	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger) })
+	watcher.Go(func() { n.monitor.Run(ctx) })
 	defer watcher.Wait()
 	defer stopProbes()
 	return n.superviseCore(ctx)

@@ -63,6 +63,7 @@ type fakeReplica struct {
 	roster           atomic.Pointer[roster.Roster]
 	isRecovering     atomic.Bool
 	isStale          atomic.Bool
+	isStalled        atomic.Bool
 	isWithoutSibling atomic.Bool
 	isSurveyComplete atomic.Bool
 	surveyCount      atomic.Int64
@@ -91,7 +92,17 @@ type fakeReplica struct {
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster.Load() }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
 func (r *fakeReplica) IsOverloaded() bool     { return false }
-func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
+
+func (r *fakeReplica) Status() replica.Status {
+	status := replica.Status{WaitingFor: "node 1"}
+	for _, member := range r.Roster().Members() {
+		status.Creators = append(status.Creators, replica.CreatorStatus{ID: member.ID})
+	}
+	if r.isStalled.Load() {
+		status.Stall.Cause = replica.StallFsync
+	}
+	return status
+}
 
 func (r *fakeReplica) IsHeldByPeer(block.ID) bool { return !r.isUnreplicated.Load() }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/diagnosis"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
@@ -31,6 +32,8 @@ type HostStatus struct {
 	FinalizedVersion protocol.Version
 	// BackupAge is nil without a continuous backup.
 	BackupAge *time.Duration
+	// Diagnosis may be nil.
+	Diagnosis *diagnosis.Diagnosis
 }
 
 func convertOptionalTime(instant time.Time) *timestamppb.Timestamp {
@@ -53,6 +56,9 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 	if err := s.Replica.Roster().CheckFormat(); err != nil {
 		response.Ready = false
 		host.Problems = append(host.Problems, err.Error())
+	}
+	if host.Diagnosis != nil {
+		addDiagnosis(response, graph.Links, host.Diagnosis)
 	}
 	response.FinalizedVersion = uint32(host.FinalizedVersion)
 	if host.BackupAge != nil {
@@ -114,6 +120,8 @@ func addQuotas(members []*lacev1.MemberStatus, usages []quota.Usage) {
 func (s *adminService) describeMemberLags(
 	response *lacev1.GetStatusResponse, creators []replica.CreatorStatus,
 ) (members []*lacev1.MemberStatus) {
+	// A stale or stalled node may not have read what its neighbors advertise.
+	isReceiving := response.GetStaleReason() == "" && response.GetStallReason() == ""
 	creatorByID := make(map[block.MemberID]replica.CreatorStatus, len(creators))
 	for _, creator := range creators {
 		creatorByID[creator.ID] = creator
@@ -132,11 +140,10 @@ func (s *adminService) describeMemberLags(
 			continue
 		case member.ID == s.Self.Member:
 			creator.AdvertisedSequence = max(creator.AdvertisedSequence, response.GetCluster().GetCommittedSequence())
-			status.LagKnown = response.GetStaleReason() == ""
+			status.LagKnown = isReceiving
 		default:
 			status.UnreachableSince = convertOptionalTime(creator.UnreachableSince)
-			status.LagKnown = isTracked && creator.UnreachableSince.IsZero() &&
-				response.GetStaleReason() == "" && response.GetPeersLostAt() == nil
+			status.LagKnown = isTracked && creator.UnreachableSince.IsZero() && isReceiving && response.GetPeersLostAt() == nil
 		}
 		status.LagBlocks = max(creator.AdvertisedSequence, status.GetHeadSequence()) - status.GetHeadSequence()
 	}

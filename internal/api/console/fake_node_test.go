@@ -153,7 +153,7 @@ func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1
 	for index, peer := range n.members[20:40] {
 		status.Links = append(status.Links, &lacev1.LinkStatus{
 			Member: peer.GetId(), MemberName: peer.GetName(), NodeIndex: 1, Standby: index >= 7,
-			RoundTrip: durationpb.New(40 * time.Millisecond), LagBlocks: uint64(index) * 100,
+			CurrentRoundTrip: durationpb.New(40 * time.Millisecond), LagBlocks: uint64(index) * 100,
 		})
 	}
 	for index, member := range n.members {

@@ -69,6 +69,7 @@ func TestOutagesOfMembersPeersAndTheOwnNodeAreShown(t *testing.T) {
 	page.waitForText("#peers tr", "birch-bank0seen down since")
 	page.waitForText("#members tr", "birch-bankseen down since")
 	page.waitForText("#notices", "Unreachable: birch-bank since")
+	page.waitForText("#identity .warning", "Ready, degraded")
 
 	killOrganization(2)
 	page.waitForText("#identity", "Isolated")
@@ -108,4 +109,6 @@ func TestDecisionsAppearOnlyWithTheRight(t *testing.T) {
 	page.submitInput("#token", token)
 	page.waitForText("#graph .lane:has(.mark)", "birch-bank")
 	page.waitForText("#console:has(#decisions-panel[hidden] .empty)", "")
+	page.submitInput("#lookup-id", id)
+	page.waitForText("#block", `answers are hidden: token "viewer" lacks the right "read_content"`)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -65,4 +66,63 @@ func TestSlowReaderIsDetached(t *testing.T) {
 			)
 		}
 	})
+}
+
+func TestPassageAndEventsFillTheSpans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recorder Recorder
+		var passage Passage
+		passage.Start(&recorder)
+		readAt := time.Now()
+		time.Sleep(time.Second)
+		passage.Enter(AppendCommit)
+		verifiedAt := recorder.Record(Event{Stage: Verified, ReadAt: readAt})
+		time.Sleep(2 * time.Second)
+		recorder.Record(Event{Stage: Committed, VerifiedAt: verifiedAt})
+		time.Sleep(time.Second)
+		recorder.Record(Event{Stage: SyncStarted})
+		time.Sleep(4 * time.Second)
+
+		checkDurations := func(actual, expected Waits) {
+			t.Helper()
+			for span := range SpanCount {
+				if (actual[span] - expected[span]).Abs() > time.Microsecond {
+					t.Errorf("span %d has %v, expected %v", span, actual[span], expected[span])
+				}
+			}
+		}
+		waits := recorder.GetWaits()
+		passage.RaiseWaits(&waits, latency.Now())
+		checkDurations(waits, Waits{AppendTotal: 8 * time.Second, AppendCommit: 7 * time.Second, BlockSync: 4 * time.Second})
+
+		recorder.Record(Event{Stage: SyncEnded})
+		passage.Finish()
+		passage.Enter(AppendSigning) // The loop can continue an append that has timed out.
+		passage.Finish()
+		waits = recorder.GetWaits()
+		passage.RaiseWaits(&waits, latency.Now())
+		checkDurations(waits, Waits{})
+		var sums Waits
+		for span := range SpanCount {
+			sums[span] = recorder.GetHistogram(span).GetCounts().Sum
+		}
+		checkDurations(sums, Waits{
+			AppendTotal: 8 * time.Second, AppendQueue: time.Second, AppendCommit: 7 * time.Second,
+			BlockVerification: time.Second, BlockPredecessors: 2 * time.Second, BlockSyncQueue: time.Second,
+			BlockSync: 4 * time.Second,
+		})
+	})
+}
+
+func TestTimingAllocatesNothing(t *testing.T) {
+	var recorder Recorder
+	var passage Passage
+	if count := testing.AllocsPerRun(100, func() {
+		passage.Start(&recorder)
+		passage.Enter(AppendCommit)
+		passage.Finish()
+		recorder.Record(Event{Stage: Committed, VerifiedAt: recorder.Record(Event{Stage: Verified, ReadAt: time.Now()})})
+	}); count > 0 {
+		t.Errorf("an append and a range allocate %v times, expected 0", count)
+	}
 }

@@ -76,10 +76,10 @@ func (h *handshake) runStep(ctx context.Context, connection net.Conn, step func(
 		err = fmt.Errorf("handshake: %w", stepContext.Err())
 	}
 	if err != nil {
-		_ = connection.Close()
 		if ctx.Err() == nil && !errors.Is(err, errAbandoned) {
 			h.transport.options.Counters.FailedHandshakes.Add(1)
 		}
+		_ = connection.Close()
 	}
 	return err
 }

@@ -21,6 +21,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	snapshot, out := c(), emitter(metrics)
 	out.collectNode(&snapshot)
 	out.collectTraffic(snapshot.Traffic)
+	out.collectTimes(&snapshot)
 	if snapshot.Core == nil {
 		out.collectQuorum(false)
 		return
@@ -33,13 +34,18 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 
 type emitter chan<- prometheus.Metric
 
-// emit sends one sample. labels alternate between names and values.
-func (e emitter) emit(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
-	var names, values []string
+// describeMetric takes labels that alternate between names and values.
+func describeMetric(name, help string, labels []string) (_ *prometheus.Desc, values []string) {
+	var names []string
 	for i := 0; i < len(labels); i += 2 {
 		names, values = append(names, labels[i]), append(values, labels[i+1])
 	}
-	e <- prometheus.MustNewConstMetric(prometheus.NewDesc("lace_"+name, help, names, nil), valueType, value, values...)
+	return prometheus.NewDesc("lace_"+name, help, names, nil), values
+}
+
+func (e emitter) emit(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	description, values := describeMetric(name, help, labels)
+	e <- prometheus.MustNewConstMetric(description, valueType, value, values...)
 }
 
 func (e emitter) emitGauge(name, help string, value float64, labels ...string) {

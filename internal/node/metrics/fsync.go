@@ -9,20 +9,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 // InstrumentFS returns a file system that records the duration of each fsync
 // of a file under dataDirectory, and counts the failed writes of the API's files. Those close no data directory.
-func (r *Registry) InstrumentFS(fs vfs.FS, dataDirectory string) vfs.FS {
-	return &timedFS{FS: fs, dataDirectory: dataDirectory, registry: r}
+// ownSyncs also gets the fsyncs of the own chain.
+func (r *Registry) InstrumentFS(fs vfs.FS, dataDirectory string, ownSyncs *latency.Timer) vfs.FS {
+	return &timedFS{FS: fs, dataDirectory: dataDirectory, registry: r, ownSyncs: ownSyncs}
 }
 
 type timedFS struct {
 	vfs.FS
 	dataDirectory string
 	registry      *Registry
+	ownSyncs      *latency.Timer
 }
 
 func (t *timedFS) Create(name string) (vfs.File, error) {
@@ -47,12 +50,22 @@ func (t *timedFS) wrapFile(name string, file vfs.File, err error) (vfs.File, err
 	if err != nil {
 		return nil, countFailure(err)
 	}
-	return &timedFile{file, t.registry.syncDurations.WithLabelValues(subdirectory), countFailure}, nil
+	timed := &timedFile{
+		File:         file,
+		durations:    t.registry.syncDurations.WithLabelValues(subdirectory),
+		countFailure: countFailure,
+	}
+	if subdirectory == datadir.Own {
+		timed.timer = t.ownSyncs
+	}
+	return timed, nil
 }
 
 type timedFile struct {
 	vfs.File
 	durations prometheus.Observer
+	// timer may be nil.
+	timer *latency.Timer
 	// countFailure returns its argument.
 	countFailure func(error) error
 }
@@ -67,12 +80,13 @@ func (f *timedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, f.countFailure(err)
 }
 
-func (f *timedFile) Sync() error {
-	defer prometheus.NewTimer(f.durations).ObserveDuration()
-	return f.countFailure(f.File.Sync())
-}
+func (f *timedFile) Sync() error     { return f.timeSync(vfs.File.Sync) }
+func (f *timedFile) SyncData() error { return f.timeSync(vfs.File.SyncData) }
 
-func (f *timedFile) SyncData() error {
+func (f *timedFile) timeSync(sync func(vfs.File) error) error {
+	if f.timer != nil {
+		defer f.timer.Stop(f.timer.Start())
+	}
 	defer prometheus.NewTimer(f.durations).ObserveDuration()
-	return f.countFailure(f.File.SyncData())
+	return f.countFailure(sync(f.File))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/diagnosis"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/core"
@@ -36,6 +38,8 @@ type Snapshot struct {
 	// BackupAge is nil without a continuous backup.
 	BackupAge     *time.Duration
 	LongStepCount uint64
+	Diagnosis     *diagnosis.Diagnosis
+	GetMemberName func(block.MemberID) string
 }
 
 // Registry holds the metrics of one node.

@@ -20,11 +20,16 @@ func RunMain(m *testing.M) {
 // Start returns a devnet whose nodes are all ready. It stops when the test ends.
 func Start(t *testing.T, organizations []devnet.OrganizationPlan) *devnet.Devnet {
 	t.Helper()
+	return startWithOptions(t, devnet.Options{Organizations: organizations})
+}
+
+func startWithOptions(t *testing.T, options devnet.Options) *devnet.Devnet {
+	t.Helper()
 	executable, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	manifest, err := devnet.Create(t.TempDir(), devnet.Options{Organizations: organizations})
+	manifest, err := devnet.Create(t.TempDir(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,8 +7,10 @@
  *   revoked: boolean}} Block
  * @typedef {{id: string, name: string, role: string, revoked_after: string, convicted: boolean}} Member
  * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
- * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
- *   lag_blocks: string, subscription_count: number, protocol_version: number}} Link
+ * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, current_round_trip?: string,
+ *   usual_round_trip?: string, slow: boolean, lag_blocks: string, subscription_count: number,
+ *   protocol_version: number}} Link
+ * @typedef {{name: string, count: string, median?: string, p99?: string, longest_wait?: string, slow: boolean}} Timing
  * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string,
  *   paired: boolean, pending_repairs: string}} Cluster
  * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
@@ -25,7 +27,8 @@
  *   evidence_count: number, links: Link[], catch_up?: CatchUp, problems: string[], stale_reason: string,
  *   stall_reason: string, barred_reason: string, damaged_range_count: string, void_amendments: string[],
  *   retired_keys: {key: string, removable: boolean}[], protocol_version: number, finalized_version: number,
- *   peers_lost_at?: string, down_links: DownLink[], members: MemberStatus[]}} Status
+ *   peers_lost_at?: string, down_links: DownLink[], members: MemberStatus[], stages: Timing[], calls: Timing[],
+ *   slowdowns: {description: string}[]}} Status
  */
 
 /**

@@ -34,6 +34,20 @@ function describeWitnesses({ witnesses, eligible_count, truncated }) {
   return [`${count} of ${formatNumber(eligible_count)} members`, createElement("div", { class: "names" }, ...links)];
 }
 
+/**
+ * A new row shifts the links below it, so the focused element can vanish or name another block.
+ * @param {HTMLElement} panel
+ * @param {Element[]} children
+ */
+function updateKeepingFocus(panel, children) {
+  const focusedId = panel.querySelector(":focus")?.getAttribute("data-block");
+  updateChildren(panel, children);
+  if (focusedId && document.activeElement?.getAttribute("data-block") !== focusedId) {
+    const link = [...panel.querySelectorAll("a")].find((candidate) => candidate.dataset.block === focusedId);
+    (link ?? panel).focus({ preventScroll: true });
+  }
+}
+
 export class BlockPanel {
   #client;
   #getMembers;
@@ -136,7 +150,7 @@ export class BlockPanel {
 
   /**
    * @param {Block} block
-   * @returns {Promise<Child[]>} nothing unless it is a proposal that the organization keeps and the token may read
+   * @returns {Promise<Child[]>} nothing if the block is known to be no proposal that the organization keeps
    */
   async #readDecision({ id, tags }) {
     if (tags.length === 0 || performance.now() < this.#nextDecisionTime) {
@@ -147,7 +161,11 @@ export class BlockPanel {
       const { decision } = await this.#client.callMethod("GetDecision", { proposal: { id } });
       return [...describeDecision(decision), createElement("div", { class: "muted" }, formatReadTime())];
     } catch (error) {
-      if (error instanceof AuthorizationError || error instanceof RequestError) {
+      if (error instanceof AuthorizationError) {
+        const hint = `If this is a proposal, its state and answers are hidden: ${formatError(error)}`;
+        return [createElement("div", { class: "muted" }, hint)];
+      }
+      if (error instanceof RequestError) {
         return [];
       }
       throw error;
@@ -202,7 +220,7 @@ export class BlockPanel {
     const warning = block.creator_convicted ? "creator convicted" : block.revoked ? "after revocation" : undefined;
     const badge = warning ? createBadge(warning, "bad") : createBadge("verified", "good");
     getElement("block").classList.remove("outdated");
-    updateChildren(getElement("block"), [
+    updateKeepingFocus(getElement("block"), [
       createElement("h3", {}, createElement("span", {}, this.#formatPosition(block.id)), badge),
       createElement("dl", {}, ...entries),
     ]);

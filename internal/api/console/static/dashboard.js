@@ -7,6 +7,7 @@ import { formatCount, formatError, formatSince } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { MAX_LANE_COUNT, selectLanes } from "./lanes.js";
 import * as panels from "./panels.js";
+import { renderTimes } from "./times.js";
 
 /** @import { Client, Evidence, Member, Status } from "./api.js" */
 /** @import { Lane } from "./lanes.js" */
@@ -65,6 +66,7 @@ export class Dashboard {
     panels.renderNotices(this.#status);
     panels.renderCluster(this.#status);
     panels.renderPeers(this.#status);
+    renderTimes(this.#status);
     void this.#decisionPanel.refreshPage();
     // A node that recovers reports its status but refuses other reads, so those only affect their own panels.
     await this.#refreshRoster().catch(() => this.#takeMembersFromStatus());
@@ -99,6 +101,10 @@ export class Dashboard {
   /** @param {string} text a block ID or a position */
   async lookUpBlock(text) {
     await this.#openBlock(text);
+    // A link may have left the page, and the next Tab must reach the links of its target.
+    if (!getElement("lookup").contains(document.activeElement)) {
+      getElement("block").focus({ preventScroll: true });
+    }
     getElement("lookup-panel").scrollIntoView({ block: "nearest" });
   }
 

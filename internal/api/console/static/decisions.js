@@ -65,6 +65,24 @@ function createCells(decision) {
   ];
 }
 
+/**
+ * A button with the attribute "disabled" would lose the keyboard focus.
+ * @param {string} buttonId
+ * @param {boolean} isDisabled
+ */
+function setDisabled(buttonId, isDisabled) {
+  getElement(buttonId).ariaDisabled = String(isDisabled);
+}
+
+/**
+ * @param {string} buttonId
+ * @param {() => Promise<void>} handler
+ */
+function handleClicks(buttonId, handler) {
+  const button = getElement(buttonId);
+  button.addEventListener("click", () => button.ariaDisabled === "true" || handler());
+}
+
 export class DecisionPanel {
   #client;
   /** @type {string[]} the cursor of each page up to the one that is shown */
@@ -76,8 +94,8 @@ export class DecisionPanel {
   /** @param {Client} client */
   constructor(client) {
     this.#client = client;
-    getElement("decisions-next").addEventListener("click", () => this.#showPage([...this.#cursors, this.#nextCursor]));
-    getElement("decisions-previous").addEventListener("click", () => this.#showPage(this.#cursors.slice(0, -1)));
+    handleClicks("decisions-next", () => this.#showPage([...this.#cursors, this.#nextCursor]));
+    handleClicks("decisions-previous", () => this.#showPage(this.#cursors.slice(0, -1)));
     getElement("decisions-state").addEventListener("change", () => this.#showPage([""]));
   }
 
@@ -95,8 +113,8 @@ export class DecisionPanel {
     // The next refresh must not pair a new filter with the old cursors, even if this request fails.
     if (cursors !== this.#cursors) {
       this.#cursors = cursors;
-      getElement("decisions-next").toggleAttribute("disabled", true);
-      getElement("decisions-previous").toggleAttribute("disabled", cursors.length <= 1);
+      setDisabled("decisions-next", true);
+      setDisabled("decisions-previous", cursors.length <= 1);
     }
     const state = getInput("decisions-state").value;
     const filter = state === "overdue" ? { overdue: true } : { states: state ? [state] : [] };
@@ -109,7 +127,7 @@ export class DecisionPanel {
         return;
       }
       this.#nextCursor = cursor;
-      getElement("decisions-next").toggleAttribute("disabled", !has_more);
+      setDisabled("decisions-next", !has_more);
       getElement("decisions-caption").textContent = formatReadTime();
       content =
         decisions.length > 0

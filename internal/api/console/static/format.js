@@ -16,9 +16,15 @@ export function formatCount(count, noun) {
 }
 
 /** @param {string | undefined} duration a protobuf duration, such as "0.040s" */
-export function formatRoundTrip(duration) {
-  const milliseconds = Number.parseFloat(duration ?? "0") * 1000;
-  return milliseconds > 0 ? `${formatNumber(milliseconds)} ms` : "–";
+export function formatDuration(duration) {
+  const seconds = Number.parseFloat(duration ?? "0");
+  if (seconds >= 1) {
+    return `${formatNumber(seconds)} s`;
+  }
+  if (seconds >= 0.001) {
+    return `${formatNumber(1000 * seconds)} ms`;
+  }
+  return seconds > 0 ? `${(1000 * seconds).toFixed(2)} ms` : "–";
 }
 
 /** @param {number} time milliseconds since the Unix epoch */

@@ -44,7 +44,7 @@ export function listUnreachableMembers(status) {
 }
 
 /**
- * Only a node that is ready, current and connected is green.
+ * Only a node that is ready, current, connected to all its neighbors and not slow is green.
  * @param {Status} status
  */
 export function createStateBadge(status) {
@@ -61,11 +61,20 @@ export function createStateBadge(status) {
   if (status.catch_up?.active) {
     return createBadge("Behind", "warning");
   }
-  const hasError = listNotices(status).some(({ severity }) => severity === "bad");
-  return createBadge("Ready", hasError ? "warning" : "good");
+  if (status.down_links.length > 0 || listNotices(status).some(({ severity }) => severity === "bad")) {
+    return createBadge("Ready, degraded", "warning");
+  }
+  return status.slowdowns.length > 0 ? createBadge("Ready, slow", "warning") : createBadge("Ready", "good");
 }
 
 const MAX_NAMED_MEMBERS = 3;
+
+/** @param {[name: string, since: string | undefined][]} outages */
+function formatOutages(outages) {
+  const named = outages.slice(0, MAX_NAMED_MEMBERS).map(([name, since]) => `${name} since ${formatSince(since)}`);
+  const remainingCount = outages.length - named.length;
+  return `${named.join("; ")}${remainingCount > 0 ? `; and ${remainingCount} more` : ""}`;
+}
 
 /**
  * @param {Status} status
@@ -73,7 +82,10 @@ const MAX_NAMED_MEMBERS = 3;
  */
 export function listNotices(status) {
   const errors = [...status.problems];
-  const warnings = status.waiting_for.map((reason) => `Not ready: waiting for ${reason}`);
+  const warnings = [
+    ...status.slowdowns.map(({ description }) => `Slow: ${description}`),
+    ...status.waiting_for.map((reason) => `Not ready: waiting for ${reason}`),
+  ];
   if (status.cluster?.alarm) {
     errors.push(`Signing has stopped: ${status.cluster.alarm}`);
   }
@@ -107,11 +119,15 @@ export function listNotices(status) {
     const since = formatSince(status.peers_lost_at);
     errors.push(`No link to any other organization since ${since}. The node cannot know how far behind it is.`);
   } else if (unreachable.length > 0) {
-    const named = unreachable
-      .slice(0, MAX_NAMED_MEMBERS)
-      .map((member) => `${member.name} since ${formatSince(member.unreachable_since)}`);
-    const remainingCount = unreachable.length - named.length;
-    warnings.push(`Unreachable: ${named.join("; ")}${remainingCount > 0 ? `; and ${remainingCount} more` : ""}`);
+    warnings.push(
+      `Unreachable: ${formatOutages(unreachable.map((member) => [member.name, member.unreachable_since]))}`,
+    );
+  }
+  const unlinked = status.down_links.filter(
+    ({ member }) => member !== status.member && !unreachable.some(({ id }) => id === member),
+  );
+  if (unlinked.length > 0 && !status.peers_lost_at) {
+    warnings.push(`No link to ${formatOutages(unlinked.map((link) => [link.member_name, link.since]))}`);
   }
   if (status.stale_reason && status.waiting_for.length === 0) {
     warnings.push(status.stale_reason);

@@ -12,8 +12,9 @@ import {
   getInput,
   updateChildren,
 } from "./dom.js";
-import { formatCount, formatNumber, formatRoundTrip, formatSince } from "./format.js";
+import { formatCount, formatDuration, formatNumber, formatSince } from "./format.js";
 import { createStateBadge, formatLag, formatLinkLag, formatQuota, listNotices, listUnreachableMembers } from "./lag.js";
+import { createRoundTrip, formatWait } from "./times.js";
 
 /** @import { Activity } from "./activity.js" */
 /** @import { Evidence, Member, Status } from "./api.js" */
@@ -102,6 +103,16 @@ function createTile(title, value, detail, ...decorations) {
   );
 }
 
+/** @param {Status} status */
+function createAppendTile(status) {
+  const timing = status.stages.find(({ name }) => name === "append");
+  const wait = timing && formatWait(timing);
+  const detail = timing?.p99 ? `99% within ${formatDuration(timing.p99)}` : "none at this node";
+  const tile = createTile("Append time", formatDuration(timing?.median), wait ? `one waits for ${wait}` : detail);
+  tile.classList.toggle("alarm", timing?.slow ?? false);
+  return tile;
+}
+
 /**
  * @param {Status} status
  * @param {Member[]} members
@@ -136,6 +147,7 @@ export function renderSummary(status, members, activity) {
       `${formatNumber(activity.getHeadSequence(status.member))} own`,
     ),
     createTile("Members", formatNumber(status.member_count), activityDetail),
+    createAppendTile(status),
     lagTile,
     peerTile,
     evidenceTile,
@@ -200,12 +212,17 @@ export function renderPeers(status) {
     "–",
   ]);
   const openRows = getPeerLinks(status)
-    .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
+    .toSorted(
+      (a, b) =>
+        Number(b.slow) - Number(a.slow) ||
+        Number(a.standby) - Number(b.standby) ||
+        a.member_name.localeCompare(b.member_name),
+    )
     .map((link) => [
       createName(link.member_name),
       formatNumber(link.node_index),
       link.standby ? "standby" : "primary",
-      formatRoundTrip(link.round_trip),
+      createRoundTrip(link),
       formatLinkLag(status, link),
       formatNumber(link.subscription_count),
       formatNumber(link.protocol_version),
@@ -239,7 +256,7 @@ export function renderCluster(status) {
     }
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
     const version = formatNumber(link.protocol_version);
-    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatLinkLag(status, link), version];
+    return [`node ${index}`, state, createRoundTrip(link), formatLinkLag(status, link), version];
   });
   const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}${status.cluster?.paired ? ", paired" : ""}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
