@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/archive"
@@ -35,27 +37,57 @@ func (s *Store) HoldsArchivedBlocks(target SkipTarget) (bool, error) {
 	return s.Durable().ContainsAll(state.ListHeads())
 }
 
-// RequestSkip makes the next Open skip to target, if that saves at least minSegmentCount segments and the store has no
-// block beyond it. It reports whether it has.
-func (s *Store) RequestSkip(target SkipTarget, minSegmentCount uint32) (bool, error) {
-	reader, heads := s.archive.NewReader(target.Checkpoint), s.Committed().MainHeads()
-	serial, err := reader.FindSerial(func(reached archive.Sequences) bool {
-		for _, head := range heads {
-			if reached.Get(head.Creator) < head.Sequence && !s.Committed().HasForks(head.Creator) {
-				return false
-			}
-		}
-		return true
+// Skip prepares the next Open to discard the local log and continue at a target. It is not safe for concurrent use.
+type Skip struct {
+	store  *Store
+	target SkipTarget
+	// heads are the store's at the start. The archive has none of them before the segment at firstSerial.
+	heads       block.Frontier
+	firstSerial uint32
+	// readSerial ends the segments that were read back.
+	readSerial uint32
+}
+
+// StartSkip returns nil unless target saves at least minSegmentCount segments and the store has no block beyond it.
+func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, error) {
+	heads := s.Committed().ListAllHeads()
+	serial, err := s.archive.NewReader(target.Checkpoint).FindSerial(func(reached archive.Sequences) bool {
+		return !slices.ContainsFunc(heads, func(head block.ID) bool {
+			return reached.Get(head.Creator) < head.Sequence && !s.Committed().HasForks(head.Creator)
+		})
 	})
 	if err != nil || serial+minSegmentCount > target.Serial {
-		return false, err
+		return nil, err
 	}
 	if next, err := s.buildSkippedFloor(target); next == nil {
+		return nil, err
+	}
+	_, floorSerial := s.GetFloor()
+	return &Skip{store: s, target: target, heads: heads, firstSerial: serial, readSerial: floorSerial}, nil
+}
+
+// Advance reads one segment back, since the local log can be the last copy of what the object store has lost. After
+// the last one with local blocks it requests the skip, and reports that. It may be repeated after an error.
+func (k *Skip) Advance() (isRequested bool, err error) {
+	reader, isCovered := k.store.archive.NewReader(k.target.Checkpoint), len(k.heads) == 0
+	if !isCovered && k.readSerial >= k.firstSerial {
+		var state *archive.State
+		if state, err = reader.LoadState(k.readSerial); err == nil {
+			isCovered, err = reader.ContainsAll(state, k.heads)
+		}
+	}
+	if err == nil && !isCovered {
+		if err = reader.ReadBack(k.readSerial + 1); err == nil {
+			k.readSerial++
+		}
+	}
+	if err != nil || !isCovered {
 		return false, err
 	}
 	var c binenc.Codec
-	target.code(&c)
-	err = durable.ReplaceFile(s.files.fs, filepath.Join(s.files.directory, skipName), appendChecksum(c.Output, 0, 0))
+	k.target.code(&c)
+	files := k.store.files
+	err = durable.ReplaceFile(files.fs, filepath.Join(files.directory, skipName), appendChecksum(c.Output, 0, 0))
 	return err == nil, err
 }
 

@@ -23,8 +23,9 @@ type skipper struct {
 	jobs jobQueue
 	// asked are the open links that have had a query, and queries the siblings that await an answer.
 	asked, queries []Neighbor
-	// target awaits its job, unless it is nil.
+	// target awaits its job, and skip its next one, unless they are nil.
 	target *blockstore.SkipTarget
+	skip   *blockstore.Skip
 }
 
 // countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
@@ -64,21 +65,37 @@ func (s *skipper) handleAnswer(answer *wire.ArchiveAnswer) error {
 func (s *skipper) advance() {
 	switch fetchedCount := s.countFetchedSegments(); {
 	case s.jobs.isBusy:
-	case s.target != nil:
-		target, isRequested := *s.target, false
-		s.target = nil
+	case len(s.queries) > 0 && s.committed.SegmentCount > fetchedCount:
+		s.answerQueries(blockstore.SkipTarget{Checkpoint: s.committed, Serial: s.committed.SegmentCount - fetchedCount})
+	case s.skip != nil:
+		var isRequested bool
+		var damage error
+		skip := s.skip
 		s.runJob(&s.jobs, func() (err error) {
-			isRequested, err = s.Store.RequestSkip(target, fetchedCount)
-			return err
+			isRequested, err = skip.Advance()
+			return separateDamage(err, &damage)
 		}, func() {
+			if damage != nil {
+				s.Logger.Error("the graph keeps its log and fetches the blocks that it lacks", "error", damage)
+				s.skip, s.target = nil, nil
+			}
 			if isRequested {
 				s.OnFailure(ErrSkipping)
 			} else {
 				s.advance()
 			}
 		})
-	case len(s.queries) > 0 && s.committed.SegmentCount > fetchedCount:
-		s.answerQueries(blockstore.SkipTarget{Checkpoint: s.committed, Serial: s.committed.SegmentCount - fetchedCount})
+	case s.target != nil:
+		var skip *blockstore.Skip
+		target := *s.target
+		s.target = nil
+		s.runJob(&s.jobs, func() (err error) {
+			skip, err = s.Store.StartSkip(target, fetchedCount)
+			return err
+		}, func() {
+			s.skip = skip
+			s.advance()
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -378,5 +379,43 @@ func TestEmptyOrOutdatedNodeSkipsToTheArchive(t *testing.T) {
 		t.Errorf("%v has dropped its window after a restart", absent)
 	}
 	o.appendAndWait(1)
+	s.CheckFinalState()
+}
+
+func TestOutdatedNodeKeepsTheLastCopyOfLostTiles(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{
+		OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{1}, HasArchives: true, SegmentBytes: 32 << 10,
+		WindowBytes: 256 << 10, Link: simnet.Options{BytesPerSecond: 200 << 10},
+	})
+	o := s.Organizations[0]
+	outdated := o.Nodes[1]
+	ranges, head := s.Organizations[1].signChain(40_000)
+	o.loadRanges(ranges[:len(ranges)/10])
+	o.Start()
+	s.Clock.RunFor(20 * time.Second)
+	oldDisk := o.SnapshotDisks().Disks[outdated.peer.NodeIndex]
+	lastSerial := outdated.Core().Replica.Status().Archive.SegmentCount
+	if outdated.CountFloorSegments() >= lastSerial {
+		t.Fatalf("%v has no local copy of segment %d", outdated, lastSerial)
+	}
+	o.loadRanges(ranges[len(ranges)/10:])
+	o.Start()
+	s.Clock.RunFor(time.Minute)
+	outdated.Kill()
+	outdated.RollBack(oldDisk)
+	for _, peer := range s.Organizations[2].Nodes {
+		peer.Kill()
+	}
+	hasTiles := func(object string) bool {
+		return strings.Contains(object, fmt.Sprintf("/%08d-", lastSerial)) && strings.HasSuffix(object, ".tiles")
+	}
+	o.objects.Lose(o.objects.ListAll()[slices.IndexFunc(o.objects.ListAll(), hasTiles)])
+	outdated.Start()
+	if s.Clock.RunFor(3 * time.Minute); !outdated.IsExposing(head) || !slices.ContainsFunc(o.objects.ListAll(), hasTiles) {
+		t.Fatalf("%v has not caught up, or the tiles of segment %d are lost for good", outdated, lastSerial)
+	}
+	s.Organizations[2].Start()
+	o.restartWithoutCaches()
 	s.CheckFinalState()
 }
