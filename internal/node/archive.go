@@ -17,7 +17,7 @@ func LocateArchive(settings *config.Graph, self network.Peer) string {
 	return filepath.Join(settings.ArchiveDirectory, fmt.Sprintf("%s-%d", self.Member, self.NodeIndex))
 }
 
-// GetSecondDirectory returns where the node keeps its older segments, and how much stays local.
+// GetSecondDirectory returns where the node has older segments, and how much a restore keeps local.
 func (s *Setup) GetSecondDirectory() backup.SecondDirectory {
 	return backup.SecondDirectory{Path: LocateArchive(s.graph, s.Self), LocalBytes: int64(s.graph.LocalGiB) << 30}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -71,7 +70,7 @@ func (g *operationGuard) run(operation func() error) error {
 	return err
 }
 
-// archiveFS puts a timeout on the block store's operations in its archive directory.
+// archiveFS puts a timeout on the block store's reads and deletions in graph.archive_directory.
 type archiveFS struct {
 	vfs.FS
 	reads, bulk operationGuard
@@ -87,7 +86,7 @@ func newArchiveFS(fileSystem vfs.FS, directory string) *archiveFS {
 
 func (a *archiveFS) isArchivePath(name string) bool {
 	directory := a.reads.directory
-	return name == directory || strings.HasPrefix(name, directory+"/") || name == filepath.Dir(directory)
+	return name == directory || strings.HasPrefix(name, directory+"/")
 }
 
 func runAtPath[T any](a *archiveFS, g *operationGuard, name string, operation func(string) (T, error)) (T, error) {
@@ -97,27 +96,12 @@ func runAtPath[T any](a *archiveFS, g *operationGuard, name string, operation fu
 	return runGuarded(g, func() (T, error) { return operation(name) })
 }
 
-func (a *archiveFS) changePath(name string, change func(string) error) error {
-	_, err := runAtPath(a, &a.bulk, name, func(name string) (struct{}, error) { return struct{}{}, change(name) })
-	return err
-}
-
-func (a *archiveFS) openFile(g *operationGuard, name string, open func(string) (vfs.File, error)) (vfs.File, error) {
-	file, err := runAtPath(a, g, name, open)
+func (a *archiveFS) Open(name string) (vfs.File, error) {
+	file, err := runAtPath(a, &a.reads, name, a.FS.Open)
 	if err == nil && a.isArchivePath(name) {
 		file = archiveFile{file, a}
 	}
 	return file, err
-}
-
-func (a *archiveFS) Open(name string) (vfs.File, error) { return a.openFile(&a.reads, name, a.FS.Open) }
-
-func (a *archiveFS) Create(name string) (vfs.File, error) {
-	return a.openFile(&a.bulk, name, a.FS.Create)
-}
-
-func (a *archiveFS) OpenReadWrite(name string) (vfs.File, error) {
-	return a.openFile(&a.bulk, name, a.FS.OpenReadWrite)
 }
 
 func (a *archiveFS) Stat(name string) (fs.FileInfo, error) {
@@ -128,14 +112,9 @@ func (a *archiveFS) List(name string) ([]string, error) {
 	return runAtPath(a, &a.bulk, name, a.FS.List)
 }
 
-func (a *archiveFS) Remove(name string) error { return a.changePath(name, a.FS.Remove) }
-
-func (a *archiveFS) Rename(oldName, newName string) error {
-	return a.changePath(oldName, func(oldName string) error { return a.FS.Rename(oldName, newName) })
-}
-
-func (a *archiveFS) MkdirAll(name string, mode fs.FileMode) error {
-	return a.changePath(name, func(name string) error { return a.FS.MkdirAll(name, mode) })
+func (a *archiveFS) Remove(name string) error {
+	_, err := runAtPath(a, &a.bulk, name, func(name string) (struct{}, error) { return struct{}{}, a.FS.Remove(name) })
+	return err
 }
 
 type archiveFile struct {
@@ -158,26 +137,10 @@ func (f archiveFile) ReadAt(dst []byte, offset int64) (total int, _ error) {
 	return total, nil
 }
 
-// WriteAt syncs each piece, so that no later sync has more to write.
-func (f archiveFile) WriteAt(data []byte, offset int64) (total int, _ error) {
-	for piece := range slices.Chunk(data, archivePieceBytes) {
-		buffer, start := slices.Clone(piece), offset+int64(total)
-		count, err := runGuarded(&f.archive.bulk, func() (int, error) { return f.File.WriteAt(buffer, start) })
-		if total += count; err == nil {
-			err = f.SyncData()
-		}
-		if err != nil {
-			return total, err
-		}
-	}
-	return total, nil
-}
-
 func (f archiveFile) Stat() (fs.FileInfo, error) { return runGuarded(&f.archive.reads, f.File.Stat) }
 func (f archiveFile) Sync() error                { return f.archive.bulk.run(f.File.Sync) }
-func (f archiveFile) SyncData() error            { return f.archive.bulk.run(f.File.SyncData) }
 
 func (f archiveFile) Close() error {
-	go func() { _ = f.File.Close() }() // it may hang too, and every write is synced
+	go func() { _ = f.File.Close() }() // it may hang too
 	return nil
 }

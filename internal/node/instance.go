@@ -82,7 +82,6 @@ func (n *node) openInstance() (*instance, error) {
 
 func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
-	second := setup.GetSecondDirectory()
 	ctx, stopArchive := context.WithCancel(context.Background())
 	i.stopArchive = stopArchive
 	opened, archiveErr := setup.OpenArchive(ctx)
@@ -95,7 +94,7 @@ func (i *instance) openCore() (err error) {
 	i.Core, err = core.Open(core.Options{
 		Space: &n.space.budget, Verifier: verifier,
 		Archive: opened, WindowBytes: n.config.Archive.GetLocalBytes(), SegmentBytes: getSegmentBytes(&n.config.Archive),
-		ArchiveDirectory: second.Path, LocalBytes: second.LocalBytes,
+		ArchiveDirectory: setup.GetSecondDirectory().Path,
 		RunArchiveLookup: new(archiveBudget).runLookup,
 		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,

@@ -104,6 +104,10 @@ func (s *Setup) Check(members *roster.Roster) error {
 	if err := checkValidity(s.APICertificate); err != nil {
 		problems = append(problems, fmt.Errorf("api.certificate %w", err))
 	}
+	if s.graph.ArchiveDirectory != "" && !s.archive.IsSet() {
+		problems = append(problems, errors.New("graph.archive_directory takes no further blocks, so they fill the "+
+			"local disk; set archive.url or archive.directory to a store that all three nodes share"))
+	}
 	for i, peer := range s.mesh.Peers {
 		if member, err := members.FindLatestMember(peer.Member); err != nil {
 			problems = append(problems, fmt.Errorf("mesh.peers[%d].member: %w", i, err))

@@ -57,7 +57,6 @@ type Options struct {
 type Service struct {
 	self     block.MemberID
 	view     blockstore.View
-	hold     *blockstore.ArchiveHold
 	replica  Replica
 	chain    ownChain
 	finder   *finder
@@ -82,7 +81,6 @@ func Start(options Options) *Service {
 	s := &Service{
 		self:     options.Self,
 		view:     view,
-		hold:     view.NewArchiveHold(),
 		replica:  options.Replica,
 		space:    options.Space,
 		database: &database{fs: options.FS, directory: options.Directory},
@@ -102,6 +100,5 @@ func Start(options Options) *Service {
 func (s *Service) Close() {
 	s.stop()
 	s.worker.Wait()
-	s.hold.Release()
 	_ = s.database.close() // every transaction is already synced
 }

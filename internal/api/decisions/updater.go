@@ -127,17 +127,13 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 		!u.space.TrySpend(diskspace.Indexes, byteCount) {
 		u.refusedBytes, err = byteCount, diskspace.ErrExhausted
 	}
-	hasPassedSegment := !hasBacklog && u.hold.IsBefore(next.logEnd)
-	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval || hasPassedSegment) {
+	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
 		err = next.commit(ctx, matches)
 		u.savedAt, u.eraser.needsScrub = time.Now(), u.eraser.needsScrub || len(next.erased) > 0
 	}
 	if err != nil {
 		u.matcher.addMatches(matches...)
 		return false, err
-	}
-	if hasPassedSegment {
-		u.hold.Advance(next.logEnd)
 	}
 	if u.current, u.isReevaluating = next.checkpoint, next.isReevaluating; !hasBacklog {
 		u.version, u.isLoaded = version, true

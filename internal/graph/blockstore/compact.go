@@ -72,10 +72,9 @@ func isMergedRecord(data []byte) bool { return recordFlags(data[3])&flagEarlierT
 
 // startCompaction examines the next segment, and sets current if it needs work.
 func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error) {
-	number := max(x.mergedThrough+1, x.store.files.getFirstSegment())
-	// A merged segment is local until the archive takes it back.
-	isStranded := x.store.ArchiveErr() != nil && !x.store.files.isLocal(fileID{number, logFile})
-	if isTooYoung(x.deferredStoredAt, mergeBefore) || isStranded || !x.mayCompact(number) {
+	// A merge would bring a log of the second directory back.
+	number := max(x.mergedThrough+1, x.store.files.getFirstSegment(), x.store.files.lastArchived.Load()+1)
+	if isTooYoung(x.deferredStoredAt, mergeBefore) || !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}

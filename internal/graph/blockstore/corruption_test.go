@@ -15,6 +15,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/seconddirectory"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtool"
@@ -250,23 +251,17 @@ func TestArchivedSegmentsAreReadAndRepaired(t *testing.T) {
 	t.Parallel()
 	m := newModel(20, 60)
 	options := newOptions(takeModelSnapshot(t, m).restore(t), corruptionSegmentBytes)
-	options.ArchiveDirectory, options.LocalBytes = "archive", 2*corruptionSegmentBytes
-	for _, losesArchive := range []bool{false, false, true} {
+	options.ArchiveDirectory = "archive"
+	seconddirectory.MoveSealedLogs(options.FS, options.Directory, options.ArchiveDirectory)
+	for _, losesArchive := range []bool{false, true} {
 		if losesArchive {
 			requireNoError(t, options.FS.RemoveAll(options.ArchiveDirectory))
 			requireNoError(t, options.FS.MkdirAll(options.ArchiveDirectory, 0o750))
 		}
 		store := must(Open(options))
 		m.repairDamage(t, store)
-		for must(store.Archive()) {
-			m.requireAllBlocks(t, store.Durable())
-		}
 		m.requireAllBlocks(t, store.Durable())
 		requireNoError(t, store.Close())
-		isNotLog := func(name string) bool { return filepath.Ext(name) != ".log" }
-		if logs := slices.DeleteFunc(takeSnapshot(options.FS).listNames(), isNotLog); len(logs) < 2 || len(logs) > 3 {
-			t.Fatalf("the local logs are %v, expected two sealed ones and any active one", logs)
-		}
 		report := must(Check(t.Context(), options, network.Roster, nil))
 		if len(report.Problems) > 0 || report.BlockCount != uint64(len(m.blocks)) {
 			t.Fatalf("Check found %d of %d blocks and problems %v", report.BlockCount, len(m.blocks), report.Problems)

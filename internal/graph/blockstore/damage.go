@@ -46,7 +46,6 @@ func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
 	}
 	s.rewrites.finishedAt.Store(rewritten.number, uint64(math.MaxUint64))
 	defer func() { s.rewrites.finishedAt.Store(rewritten.number, s.rewrites.count.Add(1)) }()
-	s.archivedThrough = min(s.archivedThrough, rewritten.number-1)
 	if logData != nil {
 		s.forgetSegments(rewritten.number)
 		if err = s.files.replace(fileID{rewritten.number, logFile}, logData); err == nil {
@@ -150,9 +149,7 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 		s.addDamage(number, fmt.Sprintf("is truncated, corrupt or from another store after offset %d", replayed.size))
 		return damaged
 	}
-	// A check can read a snapshot, whose node has since merged the segment and replaced it in the archive.
-	isMergedSince := s.onProblem != nil && s.files.isMergedInArchive(number)
-	if !errors.Is(cause, errNeedsManifest) && !isMergedSince {
+	if !errors.Is(cause, errNeedsManifest) {
 		s.reportProblem(slog.LevelWarn, cause.Error())
 	}
 	return s.rewriteSegment(replayed.segment, nil)

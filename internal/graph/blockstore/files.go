@@ -121,8 +121,6 @@ type fileSet struct {
 	// A file in directory hides one of the same name in archiveDirectory, which may be empty.
 	directory, archiveDirectory string
 	networkID                   block.Hash
-	// lastArchivable is the last segment whose files may be in the archive.
-	lastArchivable atomic.Uint32
 	// lastArchived is the last segment whose log has left directory. Earlier ones can be back, after a rewrite.
 	lastArchived atomic.Uint32
 	chunks       chunkCache
@@ -163,8 +161,7 @@ func (f *fileSet) getPath(id fileID) string { return filepath.Join(f.directory, 
 // open returns a file for reading, and its directory.
 func (f *fileSet) open(id fileID) (file vfs.File, directory string, err error) {
 	file, err = f.openIn(f.directory, id)
-	// lastArchived is read after that attempt, because Archive may just have moved the file.
-	if !errors.Is(err, fs.ErrNotExist) || id.segment > f.lastArchived.Load() || len(f.listDirectories(id)) == 1 {
+	if !errors.Is(err, fs.ErrNotExist) || len(f.listDirectories(id)) == 1 {
 		return file, f.directory, err
 	}
 	file, err = f.openIn(f.archiveDirectory, id)
@@ -331,11 +328,7 @@ func (f *fileSet) openForWriting(id fileID) (vfs.File, error) {
 // replace gives a file new content atomically, in a new inode, so hard links to
 // the old content are unaffected. The rename is durable after syncDirectory.
 func (f *fileSet) replace(id fileID, data []byte) error {
-	return f.replaceIn(f.directory, id, data)
-}
-
-func (f *fileSet) replaceIn(directory string, id fileID, data []byte) error {
-	path := filepath.Join(directory, id.String())
+	path := f.getPath(id)
 	file, err := f.createFile(path + temporarySuffix)
 	if err == nil {
 		err = writeAndClose(file, data)

@@ -76,8 +76,11 @@ type floorSearch struct {
 // findFloorAbove returns a floor that includes the first local segment, or nil.
 func (x *floorSearch) findFloorAbove(first uint32) (*floor, error) {
 	spans, err := x.store.files.readSpans(first)
+	if len(spans) == 0 && err == nil { // The scrub can take days to rebuild the manifest.
+		_, err = x.store.scrubMetadata(first, true)
+	}
 	if len(spans) == 0 || err != nil {
-		return nil, err // The scrub rebuilds the manifest.
+		return nil, err
 	}
 	next, err := x.findFloor(spans)
 	if next == nil || err != nil {
@@ -232,15 +235,11 @@ func (s *Store) setFloor(next *floor) (isSet bool, _ error) {
 	if err := s.files.writeFloor(next); err != nil {
 		return false, err
 	}
-	s.archivedThrough = max(s.archivedThrough, next.firstSegment-1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.files.floor.Store(next)
 	s.rewrites.firstSegment.Store(next.firstSegment)
 	s.rewrites.count.Add(1)
-	if s.files.lastArchived.Load() < next.firstSegment {
-		s.files.lastArchived.Store(0)
-	}
 	s.damage = slices.DeleteFunc(s.damage, func(number uint32) bool { return number < next.firstSegment })
 	return true, nil
 }
@@ -254,6 +253,9 @@ func (s *Store) removeDeletedFiles() error {
 			}
 		}
 		s.rewrites.finishedAt.Delete(s.removedThrough + 1)
+	}
+	if s.files.lastArchived.Load() <= s.removedThrough {
+		s.files.lastArchived.Store(0)
 	}
 	return nil
 }

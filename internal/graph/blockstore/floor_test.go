@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/test/faultystore"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/seconddirectory"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -483,22 +484,32 @@ func TestFloorFollowsAnArchiveThatWasWrittenAgain(t *testing.T) {
 func TestSecondDirectoryDrainsIntoTheArchive(t *testing.T) {
 	t.Parallel()
 	f := newFloorFixture(t, 6, 1)
-	f.options.ArchiveDirectory, f.options.LocalBytes = "second", 12*testgraph.ArchiveSegmentBytes
+	f.options.ArchiveDirectory = "second"
+	must(0, f.store.Close())
+	seconddirectory.MoveSealedLogs(f.options.FS, f.options.Directory, "second")
+	// The newest segments were local, and the first release wrote no manifests.
+	for _, name := range must(f.options.FS.List("second")) {
+		if name > "00000007" {
+			must(0, f.options.FS.Rename("second/"+name, f.options.Directory+"/"+name))
+		}
+	}
+	must(0, f.options.FS.Remove(f.options.Directory+"/manifest-00000002"))
+	must(
+		0,
+		errors.Join(durable.SyncDirectory(f.options.FS, "second"), durable.SyncDirectory(f.options.FS, f.options.Directory)),
+	)
 	f.reopen()
 	countMovedFiles := func() int {
 		return len(
 			slices.DeleteFunc(f.disk.ListFiles(), func(path string) bool { return !strings.Contains(path, "second/") }),
 		)
 	}
-	for must(f.store.Archive()) {
-		continue
-	}
 	if count := countMovedFiles(); count < 10 {
 		t.Fatalf("%d files were moved, expected at least 10", count)
 	}
 	// The second directory is outside even an unlimited window.
-	for must(f.store.RaiseFloor(f.archive.Checkpoint, 1<<40)) {
-		must(f.store.Archive())
+	for range 8 {
+		must(f.store.RaiseFloor(f.archive.Checkpoint, 1<<40))
 		f.checkLog(f.store.Durable())
 	}
 	if count := countMovedFiles(); count > 0 {

@@ -78,7 +78,7 @@ func TestLoopLeavesTheRebuildOfAnIndexToAJob(t *testing.T) {
 				m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
 				written, options := openHalfFilledStore(t, m, fileSystem)
 				if hasArchive {
-					archiveAll(written)
+					written = archiveAll(t, written, options)
 				}
 				requireNoError(t, written.Close())
 				s := openLoopStore(t, options)
@@ -132,7 +132,7 @@ func TestLoopDoesNotWaitForASegmentThatIsBeingRewritten(t *testing.T) {
 func TestLoopSparesTheArchiveWithoutTheIndexOfItsLastSegment(t *testing.T) {
 	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
 	written, options := openHalfFilledStore(t, m, fileSystem)
-	archiveAll(written)
+	written = archiveAll(t, written, options)
 	requireNoError(t, errors.Join(m.appendGroups(written, len(m.groups)/2, len(m.groups)), written.Close()))
 	s := openLoopStore(t, options)
 	requireNoError(t, fileSystem.Remove(s.files.getPath(fileID{s.files.lastArchived.Load(), indexFile})))
@@ -145,7 +145,7 @@ func TestLoopSparesTheArchiveWithoutTheIndexOfItsLastSegment(t *testing.T) {
 func openWithLostIndex(t *testing.T, m *model) *loopStore {
 	fileSystem := simdisk.New(0).FS()
 	written, options := openHalfFilledStore(t, m, fileSystem)
-	archiveAll(written)
+	written = archiveAll(t, written, options)
 	half := len(m.groups) / 2
 	requireNoError(t, errors.Join(m.appendGroups(written, half, len(m.groups)), written.Close()))
 	requireNoError(t, fileSystem.Remove(written.files.getPath(fileID{written.files.lastArchived.Load(), indexFile})))

@@ -89,20 +89,22 @@ func (r *recovery) loadFloor(existing []fileID) ([]fileID, error) {
 	}
 	s.files.floor.Store(loaded)
 	s.rewrites.firstSegment.Store(loaded.firstSegment)
-	s.removedThrough, s.archivedThrough = loaded.firstSegment-1, loaded.firstSegment-1
-	if s.files.lastArchived.Load() < loaded.firstSegment {
-		s.files.lastArchived.Store(0)
-	}
+	s.removedThrough = loaded.firstSegment - 1
 	// A process can have ended between the rename of the floor and the sync.
 	if err := s.files.syncDirectory(); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(existing, func(id fileID) bool {
+	existing = slices.DeleteFunc(existing, func(id fileID) bool {
 		if id.segment < loaded.firstSegment {
 			_ = s.files.remove(id) // The next Open tries again.
 		}
 		return id.segment < loaded.firstSegment
-	}), nil
+	})
+	if s.files.lastArchived.Load() < loaded.firstSegment {
+		s.files.lastArchived.Store(0)
+		s.archiveFailure.Store(nil)
+	}
+	return existing, nil
 }
 
 // verifiedSegmentCount is how many of the newest sealed segments Open compares with their indexes. A read or the
@@ -132,12 +134,10 @@ func (r *recovery) findLostFiles(lastSealed uint32) error {
 
 func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.kind == manifestFile }
 
-// listFiles returns the store's files, newest first. It omits those of an unavailable archive, but a first start must
-// find that mounted.
+// listFiles returns the store's files, newest first. It omits those of an unavailable second directory.
 //
-// The local files end the log, also if there are none. After a restore, a rollback or a wipe the archive has later
-// segments, which can hold own blocks whose sequences a restore has used again. Those segments are left unread until
-// Archive replaces them.
+// The local files end the log, also if there are none. After a restore, a rollback or a wipe the second directory has
+// later segments, which can hold own blocks whose sequences a restore has used again. Those are left unread.
 func (r *recovery) listFiles() ([]fileID, error) {
 	f := r.store.files
 	if err := f.createDirectory(f.directory); err != nil {
@@ -145,26 +145,30 @@ func (r *recovery) listFiles() ([]fileID, error) {
 	}
 	ids, err := f.listFiles(f.directory)
 	if err == nil && f.archiveDirectory != "" {
-		var archived []fileID
-		if archived, err = f.openArchive(ids); errors.Is(err, ErrArchiveUnavailable) && len(ids) > 0 {
-			r.store.archiveFailure.Store(new(err))
-			err = nil
-		}
 		var last uint32
 		for _, id := range ids {
 			if last = max(last, id.segment-1); id.isOfSealedSegment() {
 				last = max(last, id.segment)
 			}
 		}
-		f.lastArchivable.Store(last)
 		f.lastArchived.Store(findLastAbsentLog(ids, last))
-		ids = append(ids, slices.DeleteFunc(archived, func(id fileID) bool { return id.segment > last })...)
+		ids = append(ids, r.listSecondDirectory()...)
 	}
 	slices.SortFunc(
 		ids,
 		func(a, b fileID) int { return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.kind, a.kind)) },
 	)
 	return ids, err
+}
+
+func (r *recovery) listSecondDirectory() []fileID {
+	f, last := r.store.files, r.store.files.lastArchived.Load()
+	if last == 0 {
+		return nil
+	}
+	ids, err := f.listFiles(f.archiveDirectory)
+	r.store.archiveFailure.Store(new(f.classifyError(f.archiveDirectory, err)))
+	return slices.DeleteFunc(ids, func(id fileID) bool { return id.segment > last })
 }
 
 // findLastAbsentLog returns the last segment up to last whose log is not among ids, or 0.

@@ -65,9 +65,8 @@ type Options struct {
 	Archive *archive.Archive
 	// WindowBytes is what RaiseFloor will usually be given.
 	WindowBytes int64
-	// ArchiveDirectory, if set, receives the logs of sealed segments, except for the newest LocalBytes.
+	// ArchiveDirectory, if set, has the logs that an earlier release has moved there.
 	ArchiveDirectory string
-	LocalBytes       int64
 	NetworkID        block.Hash
 	// SegmentBytes is DefaultSegmentBytes if zero.
 	SegmentBytes int64
@@ -97,7 +96,6 @@ type Store struct {
 	evictions           evictionQueue
 	networkID           block.Hash
 	segmentBytes        int64
-	localBytes          int64
 	windowBytes         int64
 	indexBytes          atomic.Int64
 	logger              *slog.Logger
@@ -127,7 +125,6 @@ type Store struct {
 	appendedBytes, syncedBytes int64
 	changed                    chan struct{}
 	damage                     []uint32 // sorted segment numbers
-	holds                      []*ArchiveHold
 	failure                    error
 
 	// Owned by the writer.
@@ -141,9 +138,7 @@ type Store struct {
 	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by sealMu.
 	cachedBulk []uint32
 
-	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
-	archivedThrough uint32
-	archiveFailure  atomic.Pointer[error]
+	archiveFailure atomic.Pointer[error]
 	// lastArchivedDirectory caches the result of loadLastArchivedDirectory.
 	lastArchivedDirectory atomic.Pointer[directory]
 	// isRestoringIndex is set during restoreIndex.
@@ -198,7 +193,6 @@ func Open(options Options) (*Store, error) {
 		derivedHeads:     newDirectoryCache(),
 		networkID:        options.NetworkID,
 		segmentBytes:     options.SegmentBytes,
-		localBytes:       options.LocalBytes,
 		windowBytes:      options.WindowBytes,
 		logger:           options.Logger,
 		onProblem:        options.onProblem,

@@ -57,7 +57,7 @@ func TestUnpackSurvivesACrashAtEveryOperation(t *testing.T) {
 	}
 }
 
-func TestArchivedPacksAreUnpackedInTheArchive(t *testing.T) {
+func TestPacksOfTheSecondDirectoryAreReadInPlace(t *testing.T) {
 	m, files := readPackedStore()
 	options := newOptions(files.restore(t), corruptionSegmentBytes)
 	options.ArchiveDirectory = "archive"
@@ -70,7 +70,7 @@ func TestArchivedPacksAreUnpackedInTheArchive(t *testing.T) {
 	m.requireAllBlocks(t, store.Durable())
 	requireNoError(t, store.Close())
 	archived := slices.Sorted(slices.Values(must(options.FS.List("archive"))))
-	expected := []string{"00000001.index", "00000001.log", "00000002.index", "00000002.log"}
+	expected := []string{"00000001.index", "00000001.pack", "00000002.index", "00000002.pack"}
 	if local := takeSnapshot(options.FS); !slices.Equal(archived, expected) || local["00000001.log"] != nil {
 		t.Errorf("the archive holds %v, expected %v; the local files are %v", archived, expected, local.listNames())
 	}
@@ -104,37 +104,4 @@ func TestDamagedPackIsReportedAndRepaired(t *testing.T) {
 			requireNoError(t, errors.Join(store.Scrub(math.MaxInt64), store.Close()))
 		}
 	}
-}
-
-// A nearly full disk has no room for Unpack.
-func TestFullStoreArchivesItsSegmentsBeforeItsPacksAreUnpacked(t *testing.T) {
-	m, files := readPackedStore()
-	options := newOptions(files.restore(t), corruptionSegmentBytes)
-	options.ArchiveDirectory = "archive"
-	requireNoError(t, options.FS.MkdirAll("archive", 0o750))
-	store := must(Open(options)) // It marks the archive as created.
-	requireNoError(t, store.Close())
-	for _, name := range []string{"00000001.index", "00000001.pack"} {
-		requireNoError(t, options.FS.Rename(filepath.Join(testDirectory, name), filepath.Join("archive", name)))
-	}
-	store = must(Open(options))
-	expected := listStoredTimes(t, store.Durable())
-	for must(store.ArchiveDespiteHolds()) {
-		m.requireAllBlocks(t, store.Durable())
-	}
-	local := takeSnapshot(options.FS).listNames()
-	logs := slices.DeleteFunc(slices.Clone(local), func(name string) bool { return filepath.Ext(name) != ".log" })
-	if slices.ContainsFunc(local, isPackName) || len(logs) > 1 {
-		t.Errorf("the local files are %v, expected no pack and only the active log", local)
-	}
-	for range 2 {
-		requireNoError(t, store.Close())
-		store = must(Open(options))
-		requireNoError(t, store.Scrub(math.MaxInt64))
-		if !maps.Equal(listStoredTimes(t, store.Durable()), expected) || len(store.Damage()) > 0 {
-			t.Errorf("the store has other blocks or times, or damage %v", store.Damage())
-		}
-		unpackAll(store)
-	}
-	requireNoError(t, store.Close())
 }

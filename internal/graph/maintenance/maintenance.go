@@ -1,4 +1,4 @@
-// Package maintenance looks after a node's block store in the background. It merges, moves and scrubs segments,
+// Package maintenance looks after a node's block store in the background. It merges and scrubs segments,
 // repairs damaged ones from neighbors, serves the neighbors' repairs, and keeps the history in the archive.
 // Everything runs on the replica's loop.
 package maintenance
@@ -54,9 +54,6 @@ type Options struct {
 	IsOverloaded func() bool
 	IsLowOnSpace func() bool
 	IsCatchingUp func() bool
-	// OwnsNodeIndex reports that this process is the current one of its node index, whose archive directory a replaced
-	// machine shares with its successor.
-	OwnsNodeIndex func() bool
 	// OnRestored runs when blocks that could not be read may have become readable.
 	OnRestored func()
 	OnFailure  func(error)
@@ -67,7 +64,7 @@ func (o *Options) mayCopySegment() bool {
 	return !o.IsLowOnSpace() && o.Space.HasSurplus(2*blockstore.DefaultSegmentBytes)
 }
 
-// mustFreeSpace reports that moving segments to the archive precedes the work that it otherwise yields to.
+// mustFreeSpace reports that the disk is nearly full.
 func (o *Options) mustFreeSpace() bool { return !o.mayCopySegment() }
 
 // Maintainer runs the package's components.

@@ -75,7 +75,7 @@ func (r *repairer) startRepair() {
 	var started *blockstore.Repair
 	mustFreeSpace := r.mustFreeSpace()
 	r.runRepairJob(func() (err error) {
-		if !mustFreeSpace || !r.Store.IsRepairAheadOfArchive() {
+		if !mustFreeSpace || !r.Store.IsRepairOfSecondDirectory() {
 			started, err = r.Store.StartRepair(members, usesIntactRecords)
 		}
 		return err

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"errors"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -27,13 +28,13 @@ const (
 	busyBlocksPerSecond = 22_500
 )
 
-// scheduler paces the merging, moving and scrubbing of segments.
+// scheduler paces the merging, unpacking and scrubbing of segments.
 type scheduler struct {
 	*Options
-	skipsMerges                          bool
-	isCompacting, isScrubbing, isMoving  bool
-	nextScrub, nextDeviceScrub, nextMove time.Time
-	nextScrubSave                        time.Time
+	skipsMerges                            bool
+	isCompacting, isScrubbing, isUnpacking bool
+	nextScrub, nextDeviceScrub, nextUnpack time.Time
+	nextScrubSave                          time.Time
 	// scrubbedGrowth is Store.CountAppendedBytes at the last round.
 	scrubbedGrowth int64
 }
@@ -65,8 +66,8 @@ func (s *scheduler) startDueJobs() {
 		s.compact()
 	}
 	now := s.Loop.Now()
-	if !s.isMoving && (!now.Before(s.nextMove) || s.mustFreeSpace() && s.Store.ArchiveErr() == nil) {
-		s.moveSegments()
+	if !s.isUnpacking && !now.Before(s.nextUnpack) {
+		s.unpackSegments()
 	}
 	if s.isScrubbing || now.Before(s.nextScrub) {
 		return
@@ -81,38 +82,23 @@ func (s *scheduler) startDueJobs() {
 	s.runScrubJobs(int(min(scrubJobCount+2*growth/scrubJobBytes, maxScrubJobCount)))
 }
 
-// moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
-// the archive may be slow.
-func (s *scheduler) moveSegments() {
-	ownsNodeIndex := s.OwnsNodeIndex()
-	if !ownsNodeIndex && !s.mustFreeSpace() {
-		s.isMoving = false
-		return
-	}
-	var hasMoved bool
+// unpackSegments converts one segment after another, with a pause after each, and probes the second directory.
+func (s *scheduler) unpackSegments() {
+	var hasUnpacked bool
 	var err error
-	s.isMoving, s.nextMove = true, s.Loop.Now().Add(ScrubInterval)
-	mayUnpack, archive := s.mayCopySegment(), s.Store.Archive
-	if !ownsNodeIndex {
-		// Without a free byte, the node cannot record the process that its siblings are to count.
-		mayUnpack, archive = false, s.Store.ArchiveWithoutReplacing
-	} else if s.mustFreeSpace() {
-		archive = s.Store.ArchiveDespiteHolds
-	}
+	s.isUnpacking, s.nextUnpack = true, s.Loop.Now().Add(ScrubInterval)
+	mayUnpack := s.mayCopySegment()
 	s.Loop.Offload(func() {
 		if mayUnpack {
-			hasMoved, err = s.Store.Unpack()
+			hasUnpacked, err = s.Store.Unpack()
 		}
-		if !hasMoved && err == nil {
-			hasMoved, err = archive()
-		}
+		err = errors.Join(err, s.Store.ProbeSecondDirectory())
 	}, func() {
 		if err != nil {
-			s.Logger.Error("unpacking or archiving a segment failed", "error", err)
+			s.Logger.Error("unpacking a segment or reading the second directory failed", "error", err)
 		}
-		s.isMoving = hasMoved && (!s.IsOverloaded() || s.mustFreeSpace())
-		if s.isMoving {
-			s.Loop.PostAfter(scrubJobPause, s.moveSegments)
+		if s.isUnpacking = hasUnpacked && !s.IsOverloaded(); s.isUnpacking {
+			s.Loop.PostAfter(scrubJobPause, s.unpackSegments)
 		}
 	})
 }

@@ -70,7 +70,6 @@ type Barriers interface {
 	SetRecoveredOwnSequence(sequence uint64)
 	SetExcludedSiblings(mask uint32, processIDs [network.NodeCount]uint64)
 	StartPartnerBarrier(nodeIndex int) (isPassed func() bool)
-	OwnsNodeIndex() bool
 }
 
 // Tracker runs on the replica's loop.
@@ -144,9 +143,6 @@ func (t *Tracker) SetExcludedSiblings(mask uint32, processIDs [network.NodeCount
 		}
 	})
 }
-
-// OwnsNodeIndex reports that a sibling counts this process as a holder, or that the operator has overridden them.
-func (t *Tracker) OwnsNodeIndex() bool { return t.links.hasCountedSibling() || t.recovery.isAlone() }
 
 // Update advances freshness and recovery. peerCount includes the peers that are down.
 func (t *Tracker) Update(peerCount int, now time.Time) {

@@ -96,7 +96,6 @@ type Index struct {
 	// heads ends the indexed blocks, except for those in mainAdvances. Both are always at the end of a group.
 	heads            blockorder.HeadSet
 	mainAdvances     map[block.MemberID]*mainAdvance
-	hold             *blockstore.ArchiveHold
 	reducedHeadCount int
 	// forkReorderingCount is the view's count when the table was last compared with it.
 	forkReorderingCount uint64
@@ -121,7 +120,6 @@ func Open(options Options) *Index {
 	if err := x.load(); err != nil {
 		x.options.Logger.Warn("opening an index failed and will be retried", "error", err)
 	}
-	x.hold = options.View.NewArchiveHold()
 	x.writer.wakeup = make(chan struct{}, 1)
 	x.worker.Go(func() { x.follow(ctx) })
 	x.worker.Go(func() { x.runWriter(ctx) })
@@ -132,7 +130,6 @@ func Open(options Options) *Index {
 func (x *Index) Close() error {
 	x.stop()
 	x.worker.Wait()
-	defer x.hold.Release()
 	err := x.writer.abort()
 	if x.discardCause != nil {
 		return errors.Join(err, x.discard())
@@ -276,8 +273,7 @@ func (x *Index) step() (isComplete bool, err error) {
 func (x *Index) freezeIfDue() error {
 	activeCount := len(x.table.active.entries)
 	isFull := activeCount >= x.maxMemtableEntries
-	hasPassedSegment := x.scanner != nil && x.hold.IsBefore(x.scanner.GetPosition())
-	if x.table.frozen != nil || !isFull && time.Since(x.lastSave) <= saveInterval && !hasPassedSegment {
+	if x.table.frozen != nil || !isFull && time.Since(x.lastSave) <= saveInterval {
 		return nil
 	}
 	if !x.isAtEnd && !x.options.Space.TrySpend(diskspace.Indexes, int64(activeCount)*maxEntryFileBytes) {
@@ -289,9 +285,7 @@ func (x *Index) freezeIfDue() error {
 	if err := x.freeze(); err != nil {
 		return err
 	}
-	if x.lastSave = time.Now(); hasPassedSegment {
-		x.table.frozen.hasPassedSegment, x.table.frozen.logEnd = true, x.scanner.GetPosition()
-	}
+	x.lastSave = time.Now()
 	return nil
 }
 

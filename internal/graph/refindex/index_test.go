@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/seconddirectory"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -280,20 +281,10 @@ func TestIndexOpensWithoutTheArchiveOfItsSources(t *testing.T) {
 	for range 12 {
 		node.appendGroups(t, [][]*block.HashedRange{{quiet.Extend(100)}})
 	}
-	archiveAll := func() (segmentCount int) {
-		for ; testnetwork.Must(node.store.Archive()); segmentCount++ {
-		}
-		return segmentCount
-	}
-	heldCount := archiveAll()
 	expectNewReferenceFound(active)
-	expectNewReferenceFound(active) // Its step freezes what the last has indexed.
-	testnetwork.Must(0, node.index.completeWrites())
-	if count := archiveAll(); heldCount > 0 || count == 0 {
-		t.Fatalf("%d segments moved before the index had saved them and %d after, expected none and some", heldCount, count)
-	}
 	node.reopenIndex(t, func(string) {
 		node.store.Close()
+		seconddirectory.MoveSealedLogs(options.FS, options.Directory, options.ArchiveDirectory)
 		isArchiveAway = true
 		node.store = testnetwork.Must(blockstore.Open(options))
 	})

@@ -14,7 +14,6 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 const (
@@ -61,9 +60,6 @@ type table struct {
 type frozenMemtable struct {
 	*memtable
 	heads, mainSources block.Frontier
-	// hasPassedSegment is set if the flush lets the log before logEnd be archived.
-	hasPassedSegment bool
-	logEnd           blockstore.GroupPosition
 }
 
 // openTable opens the table in directory, and deletes the files that its checkpoint omits.

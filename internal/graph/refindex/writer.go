@@ -188,9 +188,6 @@ func (x *Index) flushFrozen(frozen *frozenMemtable) (err error) {
 	t.files, t.savedHeads, t.savedMainSources = files, frozen.heads, frozen.mainSources
 	t.frozen, t.spare = nil, frozen.memtable
 	x.reportSize()
-	if frozen.hasPassedSegment {
-		x.hold.Advance(frozen.logEnd)
-	}
 	return nil
 }
 

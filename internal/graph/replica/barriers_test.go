@@ -170,7 +170,8 @@ func TestRecoveringSiblingPassesNoFrontierBarrier(t *testing.T) {
 	m.cutOff(stale, wiped)
 	m.start(wiped)
 	m.RunFor(10 * time.Second)
-	if !stale.OwnsNodeIndex() || m.tryFrontierBarrier(stale, selectAllCreators) {
+	isWiped := func(link LinkStatus) bool { return link.Peer == wiped.peer }
+	if !slices.ContainsFunc(stale.Status().Links, isWiped) || m.tryFrontierBarrier(stale, selectAllCreators) {
 		t.Fatal("expected a link to the wiped sibling, whose frontier does not count")
 	}
 }

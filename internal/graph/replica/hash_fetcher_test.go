@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/seconddirectory"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -27,6 +28,7 @@ func newArchivingMesh(t *testing.T, isSlow bool, hook func() error) (m *mesh, ar
 	restartAll := func() {
 		for _, n := range archiving {
 			m.cutPower(n)
+			seconddirectory.MoveSealedLogs(n.disk.FS(), "graph", "archive")
 			m.start(n)
 			m.RunFor(5 * time.Second)
 		}

@@ -25,7 +25,6 @@ func (r *Replica) createMaintainer() {
 		GetMeshRate:   r.table.GetMeshRate,
 		IsOverloaded:  r.IsOverloaded,
 		IsLowOnSpace:  r.isLowOnSpace,
-		OwnsNodeIndex: r.OwnsNodeIndex,
 		// Pending ranges may point into what was restored.
 		OnRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
 		OnFailure:  r.fail,

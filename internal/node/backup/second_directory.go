@@ -18,12 +18,13 @@ import (
 
 // SecondDirectory is where a node keeps the logs of its older segments. The zero value is a node without one.
 type SecondDirectory struct {
-	// Path and LocalBytes are blockstore.Options.ArchiveDirectory and blockstore.Options.LocalBytes.
+	// Path is blockstore.Options.ArchiveDirectory. The newest LocalBytes of sealed segments stay local.
 	Path       string
 	LocalBytes int64
 }
 
-// segmentMover divides the segments of a backup, as they are unpacked, as the running node would.
+// segmentMover divides the segments of a backup as they are unpacked, since one of an earlier release can exceed the
+// local disk.
 type segmentMover struct {
 	SecondDirectory
 	localStaging string

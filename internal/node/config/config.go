@@ -34,7 +34,8 @@ type Config struct {
 
 // Graph configures the storage of the shared graph.
 type Graph struct {
-	// ArchiveDirectory, if set, receives the sealed segments beyond the newest LocalGiB. Nodes can share it.
+	// ArchiveDirectory, if set, has the segments that an earlier release has moved there. A restore adds those beyond
+	// the newest LocalGiB.
 	ArchiveDirectory string `toml:"archive_directory,omitempty"`
 	LocalGiB         uint32 `toml:"local_gib,omitempty"`
 }

@@ -61,7 +61,6 @@ type Options struct {
 	WindowBytes      int64
 	SegmentBytes     int64
 	ArchiveDirectory string
-	LocalBytes       int64
 	RunArchiveLookup func(lookup func()) (isDone bool)
 
 	ReplicaRandom  *rand.Rand
@@ -131,7 +130,6 @@ func Open(options Options) (*Core, error) {
 		Archive:          options.Archive,
 		WindowBytes:      options.WindowBytes,
 		ArchiveDirectory: options.ArchiveDirectory,
-		LocalBytes:       options.LocalBytes,
 		RunArchiveLookup: options.RunArchiveLookup,
 		Logger:           logger.With("component", "store"),
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/seconddirectory"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -24,9 +25,9 @@ func TestReferenceToABlockInAnUnavailableArchiveIsNotUnknown(t *testing.T) {
 	for range 100 {
 		f.storeRange(chain.Extend(3))
 	}
-	for testnetwork.Must(f.options.Store.Archive()) {
-	}
-	f.requireNoError(errors.Join(f.options.Store.Close(), f.options.FS.RemoveAll(options.ArchiveDirectory)))
+	f.requireNoError(f.options.Store.Close())
+	seconddirectory.MoveSealedLogs(f.options.FS, options.Directory, options.ArchiveDirectory)
+	f.requireNoError(f.options.FS.RemoveAll(options.ArchiveDirectory))
 	f.options.Store = testnetwork.Must(blockstore.Open(options))
 
 	p := f.createComponents().pointers
@@ -69,9 +70,8 @@ func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
 		f.storeRange(stored)
 		ids = append(ids, chain.IDAt(stored.First))
 	}
-	for testnetwork.Must(f.options.Store.Archive()) {
-	}
 	f.requireNoError(f.options.Store.Close())
+	seconddirectory.MoveSealedLogs(f.options.FS, options.Directory, options.ArchiveDirectory)
 	f.options.Store, isOpen = testnetwork.Must(blockstore.Open(options)), true
 
 	p := f.createComponents().pointers
