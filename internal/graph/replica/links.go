@@ -53,6 +53,16 @@ func (s *linkSet) partition() (siblings, peers []*connection) {
 	return siblings, peers
 }
 
+// drainSiblingSockets precedes a step that a timer may have started. After a stall, the timer fires before the links'
+// goroutines have read what the stall left in the sockets, and all of that would wait for the next tick.
+func (s *linkSet) drainSiblingSockets() {
+	for _, open := range s.open {
+		if poller, isPoller := open.link.(network.Poller); isPoller && open.neighbor.IsSibling() {
+			poller.Poll()
+		}
+	}
+}
+
 // hasRecentlyClosedLink reports whether a link has closed and not reopened. Its neighbor will fetch what it misses.
 func (s *linkSet) hasRecentlyClosedLink(now time.Time) bool {
 	// A longer absence may be for good, and its backlog soon exceeds the page cache.

@@ -92,8 +92,6 @@ func (p *pacing) yieldUnlessBusy() {
 	}
 }
 
-func (p *pacing) isSaturated() bool { return p.getDelay() >= p.baseInterval }
-
 func (p *pacing) getInterval() time.Duration {
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
 	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.

@@ -25,11 +25,6 @@ func (r *Replica) addQuorumLink(opened *connection) {
 func (r *Replica) handleSync() {
 	r.hasChanged = true
 	r.quorum.HandleSync(r.ticker.isContinuous)
-	// A saturated node would otherwise read the pushes for these blocks only with its next tick.
-	if r.pacing.isSaturated() && !r.hasFailed {
-		r.receiveFromLinks(true, r.options.Loop.Now())
-		r.trigger.Fire()
-	}
 }
 
 // quorumOutbox implements quorum.Outbox.

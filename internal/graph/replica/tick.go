@@ -79,17 +79,14 @@ func (t *ticker) recordActivity(hasRanges bool, interval time.Duration, now time
 // tickForOwnRange moves the tick to a publication, since every path of a block starts there.
 func (t *ticker) tickForOwnRange() {
 	now := t.loop.Now()
-	if t.mayTickEarly() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
+	if !t.host.isStopped() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
 		t.movedAt = now
 		t.trigger.RunNow()
 	}
 }
 
-// mayTickEarly is false on a saturated node, where a further tick would only delay the next.
-func (t *ticker) mayTickEarly() bool { return !t.host.isStopped() && !t.pacing.isSaturated() }
-
 func (t *ticker) handleSiblingFrames() {
-	if t.mayTickEarly() {
+	if !t.host.isStopped() {
 		now := t.loop.Now()
 		t.host.receiveFromLinks(true, now)
 		switch {
@@ -134,6 +131,7 @@ func (t *ticker) startTick() {
 		return
 	}
 	now := t.loop.Now()
+	t.links.drainSiblingSockets()
 	t.host.receiveFromLinks(false, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
@@ -143,7 +141,7 @@ func (t *ticker) startTick() {
 	if t.isContinuous {
 		t.host.sendToLinks(true, true, now)
 	}
-	if !t.isContinuous || t.hasUnread || t.pacing.isSaturated() || !t.isSiblingAwaited() {
+	if !t.isContinuous || t.hasUnread || !t.isSiblingAwaited() {
 		t.finishTick(now)
 		return
 	}
@@ -152,6 +150,7 @@ func (t *ticker) startTick() {
 	t.loop.PostAfter(siblingTimeout, func() {
 		if t.isWaiting && t.number == number && !t.host.isStopped() {
 			now := t.loop.Now()
+			t.links.drainSiblingSockets()
 			t.host.receiveFromLinks(true, now)
 			t.finishTick(now)
 		}
