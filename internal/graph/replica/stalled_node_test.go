@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -46,16 +47,19 @@ func TestSlowNodeFollowsItsSiblingsTick(t *testing.T) {
 	sibling, send := openScriptedLink(node, network.Peer{Member: consortium.Members[0].ID, NodeIndex: 1})
 	receive := sibling.receive
 	sibling.receive = func() []byte {
-		loop.workDuration += 15 * time.Millisecond
+		loop.workDuration += 40 * time.Millisecond
 		return receive()
 	}
-	for number := uint64(1000); node.GetProcessingDelay() < 25*time.Millisecond; number += 1000 {
-		send(&wire.Range{Range: chain.Extend(1).Range}, &wire.Tick{Number: number})
+	for range 30 {
+		send(&wire.Range{Range: chain.Extend(1).Range})
 		loop.runFor(100)
+	}
+	if delay := node.GetProcessingDelay(); delay < replica.DefaultFlushInterval {
+		t.Fatalf("the processing delay is %v, expected at least a tick", delay)
 	}
 	for number := uint64(1 << 40); number < 5<<40; number += 1 << 40 {
 		send(&wire.Range{Range: chain.Extend(1).Range}, &wire.Tick{Number: number})
-		loop.runFor(4)
+		loop.runFor(10)
 		if head := view.Head(chain.Head().Creator); head != chain.Head() {
 			t.Fatalf("the head is %s after the sibling's tick, expected %s", head, chain.Head())
 		}
