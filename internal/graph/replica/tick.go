@@ -47,7 +47,10 @@ type ticker struct {
 	// trigger starts a tick, and siblingTrigger reads the siblings' frames between ticks.
 	trigger, siblingTrigger *eventloop.Trigger
 
-	number uint64
+	number    uint64
+	startedAt time.Time
+	// lateness is how long after it was due the current tick started.
+	lateness time.Duration
 	// isWaiting is set between the phases.
 	isWaiting    bool
 	isContinuous bool
@@ -122,6 +125,18 @@ func (t *ticker) isSiblingAwaited() bool {
 	return false
 }
 
+// measureLateness does not leave that to the trigger under load: after a stall, a sibling's frame may start the tick
+// before the timer does.
+func (t *ticker) measureLateness(now time.Time) {
+	t.lateness = t.trigger.GetLateness()
+	if t.isContinuous {
+		elapsed, interval := max(now.Sub(t.startedAt), 0), t.pacing.getInterval()
+		t.lateness = max(min(elapsed-interval, now.Sub(t.pacing.endedAt)), 0)
+		t.table.RecordTick(elapsed, t.pacing.tickInterval)
+	}
+	t.startedAt = now
+}
+
 // startTick runs the first phase.
 func (t *ticker) startTick() {
 	if t.isWaiting {
@@ -131,11 +146,12 @@ func (t *ticker) startTick() {
 		return
 	}
 	now := t.loop.Now()
+	t.measureLateness(now)
 	t.links.drainSiblingSockets()
 	t.host.receiveFromLinks(false, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
-	t.table.DetectSilence(t.trigger.GetLateness() > t.pacing.getInterval() || t.hasUnread, now)
+	t.table.DetectSilence(t.lateness > t.pacing.getInterval() || t.hasUnread, now)
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
 	if t.isContinuous {
@@ -177,7 +193,7 @@ func (t *ticker) finishTick(startedAt time.Time) {
 		t.syncer.start()
 	}
 	now := t.loop.Now()
-	t.pacing.recordTick(t.trigger.GetLateness(), t.workDuration+now.Sub(startedAt), t.ingester.takeAdmittedCount(), now)
+	t.pacing.recordTick(t.lateness, t.workDuration+now.Sub(startedAt), t.ingester.takeAdmittedCount(), now)
 	t.trigger.SetInterval(t.pacing.getInterval())
 	t.workDuration = 0
 	t.scheduleNextStep(isBusy)

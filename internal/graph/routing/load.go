@@ -42,6 +42,7 @@ type load struct {
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
 	ownDelay  int
 	isLagging bool
+	stalls    stallMeter
 	// electionPenalty follows getPenalty, but rises only entryHandoverDelay after it did at penaltyRoseAt.
 	electionPenalty int
 	penaltyRoseAt   time.Time
@@ -112,7 +113,7 @@ func (t *Table) getPenalty() int {
 	if t.load.isLagging {
 		return maxDelayPenalty + laggingPenalty
 	}
-	return min(t.load.ownDelay, maxDelayPenalty)
+	return min(max(t.load.ownDelay, t.load.stalls.penalty), maxDelayPenalty)
 }
 
 func (t *Table) updateElectionPenalty(now time.Time) {
