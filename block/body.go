@@ -29,13 +29,12 @@ const (
 	plainBodySize = 1 + len(Hash{})
 )
 
-// validateBody checks the body at the start of data and returns its size. The
-// other functions of this file require bodies that passed it.
-func validateBody(data []byte, creator MemberID, sequence uint64) (int, error) {
+// validateBody checks the body at the start of data. The other functions of this file require bodies that passed it.
+func validateBody(data []byte, creator MemberID, sequence uint64) (size, referenceAndTagCount int, _ error) {
 	reader := binenc.NewReader(data)
 	flags := reader.ReadUint8("flags")
 	if version := flags >> versionShift; version != FormatVersion && reader.Err() == nil {
-		return 0, fmt.Errorf("block %s:%d: %w %d", creator, sequence, ErrUnsupportedVersion, version)
+		return 0, 0, fmt.Errorf("block %s:%d: %w %d", creator, sequence, ErrUnsupportedVersion, version)
 	}
 	if flags&flagReserved != 0 {
 		reader.Failf("flags %#x set the reserved bit", flags)
@@ -47,29 +46,34 @@ func validateBody(data []byte, creator MemberID, sequence uint64) (int, error) {
 		for range reader.ReadUvarint("pointer count", 1, MaxPointers) {
 			var target MemberID
 			reader.ReadInto("pointer creator", target[:])
-			targetSequence := reader.ReadUvarint("pointer sequence and kind", 1<<1, MaxSequence<<1|1) >> 1
+			sequenceAndKind := reader.ReadUvarint("pointer sequence and kind", 1<<1, MaxSequence<<1|1)
 			reader.ReadBytes("pointer hash", len(Hash{}))
-			if target == creator && targetSequence >= sequence {
+			if PointerKind(sequenceAndKind&1) == PointerReference {
+				referenceAndTagCount++
+			}
+			if targetSequence := sequenceAndKind >> 1; target == creator && targetSequence >= sequence {
 				reader.Failf("pointer to the creator's own sequence %d", targetSequence)
 			}
 		}
 	}
 	if flags&flagTags != 0 {
-		reader.ReadBytes("tags", int(reader.ReadUvarint("tag count", 1, MaxTags))*len(Tag{}))
+		tagCount := int(reader.ReadUvarint("tag count", 1, MaxTags))
+		reader.ReadBytes("tags", tagCount*len(Tag{}))
+		referenceAndTagCount += tagCount
 	}
 	if flags&flagCredential != 0 {
 		if credential := readCredential(&reader); reader.Err() == nil {
 			if err := credential.checkApplies(creator, sequence); err != nil {
-				return 0, err
+				return 0, 0, err
 			}
 		}
 	} else if sequence == 1 {
 		reader.Failf("first block has no credential")
 	}
 	if err := reader.Err(); err != nil {
-		return 0, fmt.Errorf("block %s:%d: %w", creator, sequence, err)
+		return 0, 0, fmt.Errorf("block %s:%d: %w", creator, sequence, err)
 	}
-	return len(data) - len(reader.Rest()), nil
+	return len(data) - len(reader.Rest()), referenceAndTagCount, nil
 }
 
 // parseBody fills the body fields of header and returns the bytes after the body.

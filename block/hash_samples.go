@@ -129,5 +129,6 @@ func (r *HashedRange) extendSampled(bodies []byte) error {
 	r.Credentials = append(r.Credentials, next.Credentials...)
 	r.CredentialSequences = append(r.CredentialSequences, next.CredentialSequences...)
 	r.LastRecordSequence = max(r.LastRecordSequence, next.LastRecordSequence)
+	r.ReferenceAndTagCount += next.ReferenceAndTagCount
 	return r.checkLimits()
 }

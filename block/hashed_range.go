@@ -18,6 +18,8 @@ type HashedRange struct {
 	CredentialSequences []uint64
 	// LastRecordSequence is the sequence of the last block that is not Empty, or 0.
 	LastRecordSequence uint64
+	// ReferenceAndTagCount is the total of all blocks.
+	ReferenceAndTagCount int
 
 	samples *hashSamples
 }
@@ -75,10 +77,11 @@ func (r *HashedRange) hashBodies(data []byte, previousHash *Hash, maxCount int, 
 		}
 		size := plainBodySize
 		if len(data) < plainBodySize || data[0] != plainFlags || sequence == 1 {
-			var err error
-			if size, err = validateBody(data, r.Creator, sequence); err != nil {
+			bodySize, count, err := validateBody(data, r.Creator, sequence)
+			if err != nil {
 				return err
 			}
+			size, r.ReferenceAndTagCount = bodySize, r.ReferenceAndTagCount+count
 		}
 		if data[0]&flagEmpty == 0 {
 			r.LastRecordSequence = sequence
@@ -133,8 +136,9 @@ func (r *HashedRange) TrimBefore(sequence uint64) *HashedRange {
 	trimmed := *r
 	trimmed.First, trimmed.Count = sequence, r.Count-trimCount
 	trimmed.PreviousHash, trimmed.Hashes = r.Hashes[trimCount-1], r.Hashes[trimCount:]
-	for range trimCount {
-		trimmed.Bodies, _ = skipBody(trimmed.Bodies, func([]byte) bool { return true })
+	for removed := r.First; removed < sequence; removed++ {
+		size, count, _ := validateBody(trimmed.Bodies, r.Creator, removed) // It has accepted this body before.
+		trimmed.Bodies, trimmed.ReferenceAndTagCount = trimmed.Bodies[size:], trimmed.ReferenceAndTagCount-count
 	}
 	for len(trimmed.Credentials) > 0 && trimmed.CredentialSequences[0] < sequence {
 		trimmed.Credentials, trimmed.CredentialSequences = trimmed.Credentials[1:], trimmed.CredentialSequences[1:]
@@ -173,5 +177,6 @@ func (r *HashedRange) Join(next *HashedRange, maxCount int) *HashedRange {
 	joined.Count, joined.Signature = r.Count+next.Count, next.Signature
 	joined.Bodies, joined.Hashes = slices.Concat(r.Bodies, next.Bodies), slices.Concat(r.Hashes, next.Hashes)
 	joined.LastRecordSequence = max(r.LastRecordSequence, next.LastRecordSequence)
+	joined.ReferenceAndTagCount += next.ReferenceAndTagCount
 	return &joined
 }

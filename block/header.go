@@ -125,6 +125,6 @@ func (h *Header) Validate() error {
 	}
 	// The remaining rules are the decoder's, so the two cannot disagree.
 	var buffer [hashBufferSize]byte
-	_, err := validateBody(h.AppendBody(buffer[:0]), h.Creator, h.Sequence)
+	_, _, err := validateBody(h.AppendBody(buffer[:0]), h.Creator, h.Sequence)
 	return err
 }

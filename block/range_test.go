@@ -89,6 +89,7 @@ func checkRangeViews(t interface{ Fatalf(string, ...any) }, hashed *block.Hashed
 			expected.Credentials = append(expected.Credentials, *header.Credential)
 			expected.CredentialSequences = append(expected.CredentialSequences, header.Sequence)
 		}
+		expected.ReferenceAndTagCount += len(header.ListReferences()) + len(header.Tags)
 		if !header.Empty {
 			expected.LastRecordSequence = header.Sequence
 		}

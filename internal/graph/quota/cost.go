@@ -25,14 +25,7 @@ const (
 // because one node's main branch is another node's fork.
 func (m *memberState) computeCost(signed *block.HashedRange) float64 {
 	cost := max(signed.EncodedSize(), signed.Count*minBlockBytes) + rangeOverheadBytes
-	for _, pointer := range signed.Pointers() {
-		if pointer.Kind == block.PointerReference {
-			cost += indexEntryBytes
-		}
-	}
-	for range signed.Tags() {
-		cost += indexEntryBytes
-	}
+	cost += signed.ReferenceAndTagCount * indexEntryBytes
 	return float64(cost) + m.computeKeyCost(len(signed.Credentials))
 }
 

@@ -111,7 +111,7 @@ func TestTwoLaggingNodesDoNotMakeEachOtherCurrent(t *testing.T) {
 	m.publish(2, 1)
 	m.RunFor(10 * time.Second)
 	for _, n := range pair {
-		n.post(func() { _ = n.ingester.stageRange(nil, old.Range, time.Time{}) })
+		n.post(func() { _ = n.ingester.stageRange(nil, &old.Range, time.Time{}) })
 	}
 	if m.RunUntil(10*time.Second, func() bool { return pair[0].CheckCurrent() == nil }) {
 		t.Fatal("the node is current although it lacks a block that its sibling has held for 10 s")

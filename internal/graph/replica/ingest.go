@@ -26,19 +26,6 @@ const maxEarlyDrainCount = 8
 // maxEarlyForwardedBytes bounds what a creator can spread over honest links with ranges that never close.
 const maxEarlyForwardedBytes = causal.MaxPendingBytesPerCreator / 4
 
-// stagedRange is a hashed range that waits for the step's signature batch.
-type stagedRange struct {
-	sender  *connection // nil for a published range
-	creator int
-	hashed  *block.HashedRange
-	readAt  time.Time
-	// verifiedKey is the key under which the batch accepted the signature, if any.
-	verifiedKey *block.PublicKey
-	// The sender pays for the time since startedAt unless the range isAdmitted to the gate.
-	startedAt  time.Time
-	isAdmitted bool
-}
-
 // ingester takes live ranges and packs through verification and the gate into the store.
 type ingester struct {
 	loop     eventloop.Loop
@@ -60,17 +47,17 @@ type ingester struct {
 	onAppend  func(group []*block.HashedRange, isLive bool)
 	onFailure func(error)
 
-	staged      []stagedRange
-	stagedTails map[int]uint64 // the last staged sequence, by creator
+	creators []creatorInflow
+	staged   []stagedRange
+	// successorCount is the number of staged ranges that continue another.
+	successorCount int
+	// checks is the buffer of verifyStaged.
+	checks []block.SignatureCheck
 	// earlyDrainCount is the number of this step's ranges that exceeded a quota of the gate.
 	earlyDrainCount int
-	// receivedCounts has the blocks received of each creator, with repeats.
-	receivedCounts []uint64
-	// hasExpired has the creators whose last pending ranges did not close in time.
-	hasExpired    map[int]bool
-	hasActivity   bool   // a range was staged since the last takeActivity
-	admittedCount uint64 // since the last takeAdmittedCount
-	hasFailed     bool
+	hasActivity     bool   // a range was staged since the last takeActivity
+	admittedCount   uint64 // since the last takeAdmittedCount
+	hasFailed       bool
 	// refusedBytes is the size of the last group that had no space, or 0.
 	refusedBytes int64
 	publishedAt  time.Time // of the last range without a sender
@@ -81,51 +68,6 @@ func (in *ingester) getRoster() *roster.Roster { return in.registry.State().Rost
 func (in *ingester) fail(err error) {
 	in.hasFailed = true
 	in.onFailure(err)
-}
-
-// stageRange hashes a received range. An error is the sender's fault.
-func (in *ingester) stageRange(sender *connection, signed block.Range, now time.Time) error {
-	creator, isKnown := in.table.FindCreator(signed.Creator)
-	if !isKnown {
-		return nil // a missing roster update, not an invalid block
-	}
-	if sender != nil {
-		in.countReceived(creator, signed.Count)
-	} else {
-		in.publishedAt = now
-	}
-	if signed.First > in.table.Limit(creator) || in.registry.HasProof(signed.Creator) {
-		return nil
-	}
-	if err := in.getRoster().CheckRange(&signed); err != nil {
-		return err
-	}
-	if sender != nil && signed.Creator == sender.link.Peer().Member {
-		sender.neighbor.RecordOwnRange(creator, signed.Last(), now)
-	}
-	// A node that has fallen behind gets many ranges after a gap, and must not spend its CPU on them.
-	if signed.First-1 > max(in.gate.Tail(signed.Creator).Sequence, in.stagedTails[creator]) {
-		return nil
-	}
-	hashed, err := block.HashRange(signed)
-	if membership.IsUndecidable(err) {
-		in.registry.RecordUnreadable(err)
-		return nil
-	} else if err != nil {
-		return err
-	}
-	in.hasActivity = true
-	in.staged = append(in.staged, stagedRange{sender: sender, creator: creator, hashed: hashed, readAt: now})
-	in.stagedTails[creator] = max(in.stagedTails[creator], signed.Last())
-	return nil
-}
-
-func (in *ingester) countReceived(creator, blockCount int) {
-	in.counters.ReceivedBlocks += uint64(blockCount)
-	for len(in.receivedCounts) <= creator {
-		in.receivedCounts = append(in.receivedCounts, 0)
-	}
-	in.receivedCounts[creator] += uint64(blockCount)
 }
 
 // admitStaged verifies the staged ranges in one batch, moves them into the gate and forwards them.
@@ -151,9 +93,8 @@ func (in *ingester) admitStaged(now time.Time) {
 			in.links.budget.ChargeSince(member, staged.startedAt)
 		}
 	}
-	clear(in.staged)
-	clear(in.stagedTails)
-	in.staged, in.earlyDrainCount = in.staged[:0], 0
+	in.clearStaged()
+	in.earlyDrainCount = 0
 }
 
 // getSource returns the node that has sent or published a range.
@@ -167,20 +108,21 @@ func (in *ingester) getSource(staged *stagedRange) network.Peer {
 // verifyStaged checks each new range under the key that probably signed it.
 // That can be wrong only around a key rotation; admit checks such a range again.
 func (in *ingester) verifyStaged() {
-	checks := make([]block.SignatureCheck, 0, len(in.staged))
-	checked := make([]*stagedRange, 0, len(in.staged))
+	in.checks = in.checks[:0]
 	for index := range in.staged {
 		staged := &in.staged[index]
-		if staged.hashed.Last() <= in.gate.Tail(staged.hashed.Creator).Sequence {
+		if staged.isCopy || staged.hashed.Last() <= in.gate.Tail(staged.hashed.Creator).Sequence {
 			continue // a duplicate or a conflict, whose proof is verified separately
 		}
 		if credential, err := in.gate.FindCredential(staged.hashed); err == nil {
-			checks, checked = append(checks, makeCheck(staged.hashed, credential.Key)), append(checked, staged)
+			in.checks, staged.isVerified = append(in.checks, makeCheck(staged.hashed, credential.Key)), true
+			staged.key = credential.Key
 		}
 	}
-	for index, isValid := range in.verify(checks) {
-		if isValid {
-			checked[index].verifiedKey = &checks[index].Key
+	results := in.verify(in.checks)
+	for index := range in.staged {
+		if staged := &in.staged[index]; staged.isVerified {
+			staged.isVerified, results = results[0], results[1:]
 		}
 	}
 }
@@ -221,7 +163,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	if err != nil {
 		return nil //nolint:nilerr // As above.
 	}
-	if staged.verifiedKey == nil || *staged.verifiedKey != credential.Key {
+	if !staged.isVerified || staged.key != credential.Key {
 		if !in.verify([]block.SignatureCheck{makeCheck(signed, credential.Key)})[0] {
 			return fmt.Errorf("invalid signature on %s", signed.LastID())
 		}
@@ -252,6 +194,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	}
 	staged.isAdmitted = true
 	in.admittedCount++
+	in.creators[staged.creator].admittedLast, in.creators[staged.creator].admittedSignature = signed.Last(), signed.Signature
 	entry.VerifiedAt = in.stages.Record(stagetrace.Event{
 		Stage: stagetrace.Verified, Creator: signed.Creator, First: signed.First, Last: signed.Last(),
 		ReadAt: staged.readAt, Sender: in.getSource(staged),
@@ -274,13 +217,13 @@ func (in *ingester) hasQuota(signed *block.HashedRange) bool {
 // this node lacks delays no other node. Otherwise it is forwarded when it commits.
 func (in *ingester) mayForwardEarly(staged *stagedRange) bool {
 	return staged.sender == nil ||
-		!in.hasExpired[staged.creator] && in.gate.CountCreatorBytes(staged.hashed.Creator) <= maxEarlyForwardedBytes
+		!in.creators[staged.creator].hasExpired && in.gate.CountCreatorBytes(staged.hashed.Creator) <= maxEarlyForwardedBytes
 }
 
 func (in *ingester) recordEvictions() {
 	for _, id := range in.gate.TakeEvicted() {
 		creator, _ := in.table.FindCreator(id)
-		in.hasExpired[creator] = true
+		in.getInflow(creator).hasExpired = true
 		in.table.SetProgress(creator, in.table.Committed(creator), in.table.Committed(creator))
 	}
 }
@@ -301,11 +244,6 @@ func (in *ingester) needsSponsor(id block.ID) bool {
 	creator, isKnown := in.table.FindCreator(id.Creator)
 	return isKnown && (id.Sequence > in.table.Limit(creator) || !in.quotas.MayAdmitLive(id.Creator) ||
 		in.registry.State().IsBarred(id.Creator))
-}
-
-func (in *ingester) hasStagedOwnRange() bool {
-	self, isMember := in.table.FindCreator(in.self.Member)
-	return isMember && in.stagedTails[self] > 0
 }
 
 // takeActivity reports whether a range was staged since its last call.
@@ -341,7 +279,7 @@ func (in *ingester) drainGate(now time.Time) {
 				Stage: stagetrace.Committed, Creator: entry.Range.Creator, First: entry.Range.First, Last: entry.Range.Last(),
 				VerifiedAt: entry.VerifiedAt,
 			})
-			delete(in.hasExpired, creator)
+			in.getInflow(creator).hasExpired = false
 			in.table.RecordCommit(creator, entry.Range.Last())
 			in.table.Forward(creator, &entry.Range.Range)
 		}
@@ -379,7 +317,7 @@ func (in *ingester) readmitPending(entries []*causal.Entry, now time.Time) {
 	for _, entry := range entries {
 		creator, _ := in.table.FindCreator(entry.Range.Creator)
 		if now.Sub(entry.ArrivedAt) > pendingTimeout {
-			in.hasExpired[creator] = true
+			in.getInflow(creator).hasExpired = true
 			continue
 		}
 		if entry.Range.First > in.table.Limit(creator) {

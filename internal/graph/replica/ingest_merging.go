@@ -13,16 +13,22 @@ const minMergeableCount = 16
 // different sequences can wait for each other without end. So only ranges that commit in this
 // step are joined, and none that a neighbor subscribes to. See journal/slow-nodes.md.
 func (in *ingester) mergeStaged() {
-	if successorCount := len(in.staged) - len(in.stagedTails); successorCount < minMergeableCount {
+	if in.successorCount < minMergeableCount {
 		return
 	}
-	arriving := make([]*block.HashedRange, len(in.staged))
+	arriving := make([]*block.HashedRange, 0, len(in.staged))
 	for index := range in.staged {
-		arriving[index] = in.staged[index].hashed
+		if staged := &in.staged[index]; !staged.isCopy {
+			arriving = append(arriving, staged.hashed)
+		}
 	}
 	heads, maxCount := in.gate.PredictHeads(arriving), in.getRoster().Settings().MaxBlocksPerSignature
 	kept, lastIndexes := in.staged[:0], map[int]int{}
 	for _, next := range in.staged {
+		if next.isCopy {
+			kept = append(kept, next)
+			continue
+		}
 		index, hasPrevious := lastIndexes[next.creator]
 		if hasPrevious && next.sender != nil && kept[index].sender == next.sender &&
 			next.hashed.Last() <= heads[next.hashed.Creator] && !in.table.HasSubscribers(next.creator) {

@@ -87,7 +87,7 @@ func (in *ingester) countPack(ranges []*block.HashedRange) {
 	in.counters.Signatures += uint64(len(ranges))
 	for _, signed := range ranges {
 		if creator, isKnown := in.table.FindCreator(signed.Creator); isKnown {
-			in.countReceived(creator, signed.Count)
+			in.countReceived(in.getInflow(creator), signed.Count)
 		}
 	}
 }

@@ -179,7 +179,7 @@ func (r *Replica) createComponents() {
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
 		space: r.options.Space, stages: r.options.Stages, yield: r.pacing.yieldUnlessBusy,
-		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
+		onAppend: r.handleAppend, onFailure: r.fail,
 	}
 	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)
 	packs := &packReceiver{
@@ -212,7 +212,9 @@ func (r *Replica) handleAppend(group []*block.HashedRange, isLive bool) {
 	r.tips.recordGroup(group, r.options.Self.Member)
 	for _, signed := range group {
 		r.barred.recordCommit(signed.Creator)
-		r.oldPointers.RecordRange(signed)
+		if r.options.Archive != nil {
+			r.oldPointers.RecordRange(signed)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func TestNodeThatFetchesABacklogTakesASiblingsFewBlocksAtOnce(t *testing.T) {
 	fetching, holder := nodes[fetcherIndex], nodes[(fetcherIndex+1)%len(nodes)]
 	signed := m.chains[0].Extend(1)
 	holder.post(func() {
-		if err := holder.ingester.stageRange(nil, signed.Range, time.Time{}); err != nil {
+		if err := holder.ingester.stageRange(nil, &signed.Range, time.Time{}); err != nil {
 			t.Error(err)
 		}
 		holder.ticker.tickForOwnRange()

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,3 +66,41 @@ func TestSlowNodeFollowsItsSiblingsTick(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondCopyCostsNoSignatureButReplacesAForgedFirst(t *testing.T) {
+	consortium := testnetwork.New(1, 4)
+	node, loop, view := startManualReplica(t, consortium, 0)
+	chain := consortium.Members[3].NewChain()
+	_, sendFirst := openScriptedLink(node, network.Peer{Member: consortium.Members[0].ID, NodeIndex: 1})
+	_, sendSecond := openScriptedLink(node, network.Peer{Member: consortium.Members[0].ID, NodeIndex: 2})
+	for count := uint64(1); count <= 3; count++ {
+		message := &wire.Range{Range: chain.Extend(2).Range}
+		sendFirst(message)
+		sendSecond(message)
+		loop.runFor(200)
+		sendSecond(message)
+		loop.runFor(200)
+		if actual := node.Status().Counters.Signatures; actual != count {
+			t.Fatalf("three copies of %d ranges took %d signatures", count, actual)
+		}
+	}
+
+	genuine := chain.Extend(2).Range
+	forged := genuine
+	forged.Bodies = slices.Clone(genuine.Bodies)
+	forged.Bodies[1] ^= 1
+	forger, sendForged := openScriptedLink(node, network.Peer{Member: consortium.Members[1].ID})
+	_, sendGenuine := openScriptedLink(node, network.Peer{Member: consortium.Members[2].ID})
+	forger.Link = closableLink{}
+	sendForged(&wire.Range{Range: forged}, &wire.Range{Range: genuine})
+	sendGenuine(&wire.Range{Range: genuine})
+	loop.runFor(200)
+	if head := view.Head(genuine.Creator); head != chain.Head() || node.Status().Counters.InvalidFrames != 1 {
+		t.Errorf("the head is %s and the counters are %+v, expected %s and one closed link",
+			head, node.Status().Counters, chain.Head())
+	}
+}
+
+type closableLink struct{ network.Link }
+
+func (closableLink) Close(error) {}

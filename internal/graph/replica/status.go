@@ -200,9 +200,7 @@ func (r *Replica) describeCreators(now time.Time) []CreatorStatus {
 	for index := range creators {
 		creator := &creators[index]
 		creator.ID = r.table.CreatorID(index)
-		if index < len(r.ingester.receivedCounts) {
-			creator.ReceivedBlocks = r.ingester.receivedCounts[index]
-		}
+		creator.ReceivedBlocks = r.ingester.getInflow(index).receivedCount
 		creator.AdvertisedSequence, creator.UnreachableSince = r.table.SampleRoutes(index, now)
 	}
 	return creators

@@ -206,7 +206,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		if !r.mayIngest(&message.Range) {
 			return nil
 		}
-		return r.ingester.stageRange(sender, message.Range, now)
+		return r.ingester.stageRange(sender, &message.Range, now)
 	case *wire.State:
 		sender.hasReceivedState, sender.source.State = true, *message
 	case *wire.Tick:

@@ -249,7 +249,7 @@ func (r *Replica) Publish(signed block.Range) {
 			}
 		}
 		r.quotas.RecordPublication(signed.Last())
-		if err := r.ingester.stageRange(nil, signed, r.options.Loop.Now()); err != nil {
+		if err := r.ingester.stageRange(nil, &signed, r.options.Loop.Now()); err != nil {
 			r.links.reject(nil, err)
 		}
 		r.ticker.tickForOwnRange()

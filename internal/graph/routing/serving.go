@@ -25,15 +25,14 @@ func (t *Table) RecordCommit(index int, last uint64) {
 // Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
 // range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.
 func (t *Table) Forward(index int, signed *block.Range) {
-	var message *wire.Range
+	// The buffer saves an allocation per range.
+	t.forwarded.Range = *signed
+	defer func() { t.forwarded.Range.Bodies = nil }()
 	for _, neighbor := range t.creators[index].subscribers {
 		switch route := &neighbor.routes[index]; {
 		case route.cursor >= signed.Last():
 		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
-			if message == nil {
-				message = &wire.Range{Range: *signed}
-			}
-			neighbor.outbox.Send(message)
+			neighbor.outbox.Send(&t.forwarded)
 			route.cursor = signed.Last()
 		default:
 			neighbor.isLagging = true

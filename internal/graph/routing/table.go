@@ -70,6 +70,7 @@ type Table struct {
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
 	blockedCreators []int
+	forwarded       wire.Range
 	load            load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64

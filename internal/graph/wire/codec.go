@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -29,21 +30,23 @@ func Append(frame []byte, version protocol.Version, message Message) []byte {
 	if !hasType(version, messageType) {
 		return frame
 	}
-	c := codec{binenc.Codec{Output: append(frame, messageType), Version: version}}
-	message.code(&c)
+	c := takeCodec(binenc.Codec{Output: append(frame, messageType), Version: version})
+	defer c.release()
+	message.code(c)
 	return c.Output
 }
 
 // Decode returns the first message of frame and the bytes after it. The message
 // may alias frame. Decode allocates in proportion to the bytes that it consumes.
 func Decode(frame []byte, version protocol.Version) (message Message, rest []byte, err error) {
-	c := codec{binenc.Codec{Input: binenc.NewReader(frame), IsDecoding: true, Version: version}}
+	c := takeCodec(binenc.Codec{Input: binenc.NewReader(frame), IsDecoding: true, Version: version})
+	defer c.release()
 	messageType := c.Input.ReadUint8("message type")
 	if !hasType(version, messageType) {
 		return nil, nil, fmt.Errorf("%w: version %d has no message type %d", binenc.ErrMalformed, version, messageType)
 	}
 	message = constructors[messageType]()
-	message.code(&c)
+	message.code(c)
 	if c.Input.Err() != nil {
 		return nil, nil, fmt.Errorf("decode %T: %w", message, c.Input.Err())
 	}
@@ -57,6 +60,20 @@ func hasType(version protocol.Version, messageType byte) bool {
 
 // codec adds the fields of this protocol to binenc.Codec.
 type codec struct{ binenc.Codec }
+
+// codecPool saves an allocation per message, since a codec escapes through Message.
+var codecPool = sync.Pool{New: func() any { return new(codec) }}
+
+func takeCodec(state binenc.Codec) *codec {
+	c, _ := codecPool.Get().(*codec)
+	c.Codec = state
+	return c
+}
+
+func (c *codec) release() {
+	c.Codec = binenc.Codec{}
+	codecPool.Put(c)
+}
 
 func (c *codec) codeIndex(index *int) {
 	binenc.CodeNumber(&c.Codec, index, MaxMemberCount-1, "member index")
