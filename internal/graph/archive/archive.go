@@ -214,6 +214,10 @@ func (a *Archive) runEach(count int, work func(index int) error) (err error) {
 	return err
 }
 
+func (a *Archive) runAll(works ...func() error) error {
+	return a.runEach(len(works), func(index int) error { return works[index]() })
+}
+
 // getName keeps the objects of 1,000 segments in a directory.
 func (a *Archive) getName(upload Upload, suffix string) string {
 	return fmt.Sprintf("%s/graph/%05d/%08d-%x.%s", a.directory, upload.Serial/1000, upload.Serial, upload.ID, suffix)

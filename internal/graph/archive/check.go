@@ -15,9 +15,6 @@ import (
 // maxProblemCount bounds a CheckReport.
 const maxProblemCount = 1000
 
-// readBackStripeCount stripes are read at once, which bounds the memory of ReadBack.
-const readBackStripeCount = 3
-
 // CheckReport is the progress or the result of Check.
 type CheckReport struct {
 	// SegmentCount and BlockCount count what has been examined.
@@ -111,23 +108,35 @@ func (r Reader) listMetadata(serial uint32) ([]Reference, error) {
 // its metadata.
 func (r Reader) ReadBack(serial uint32) error {
 	parts, err := r.listMetadata(serial)
-	if err == nil {
-		err = r.archive.runEach(len(parts), func(index int) error {
-			_, err := r.archive.readMetadata(parts[index])
-			return err
-		})
-	}
 	if err != nil {
 		return err
 	}
 	manifest, err := r.LoadManifest(serial)
-	for first := 0; err == nil && first <= len(manifest.Stripes); first += readBackStripeCount {
-		err = r.archive.runEach(min(readBackStripeCount, len(manifest.Stripes)+1-first), func(index int) error {
-			_, err := r.ScrubStripe(serial, first+index)
+	if err != nil {
+		return err
+	}
+	readMetadata := func() error {
+		return r.archive.runEach(len(parts), func(index int) error {
+			_, err := r.archive.readMetadata(parts[index])
 			return err
 		})
 	}
-	return err
+	readTiles := func() (err error) {
+		for rest := manifest.Stripes; len(rest) > 0 && err == nil; {
+			stripes := CutStripes(rest, SelectAll)
+			rest, err = rest[len(stripes):], r.scrubTiles(manifest, stripes)
+		}
+		return err
+	}
+	return r.archive.runAll(readMetadata, readTiles, func() error { return r.scrubIndex(serial) })
+}
+
+func (r Reader) scrubTiles(manifest *Manifest, stripes []Stripe) error {
+	var extents []extent
+	for _, tile := range selectTiles(stripes, SelectAll) {
+		extents = append(extents, tile.extent)
+	}
+	return r.archive.readExtents(manifest.Upload, tilesSuffix, extents, func(int, []byte) error { return nil })
 }
 
 // ScrubMetadata reads both copies of a segment's metadata, and replaces a damaged one by the other. It reports whether
@@ -164,6 +173,6 @@ func (r Reader) ScrubStripe(serial uint32, index int) (hasMore bool, _ error) {
 	if index >= len(manifest.Stripes) {
 		return false, r.scrubIndex(serial)
 	}
-	_, err = r.ReadStripes(manifest, manifest.Stripes[index:][:1], SelectAll)
+	err = r.scrubTiles(manifest, manifest.Stripes[index:][:1])
 	return err == nil, err
 }

@@ -158,22 +158,34 @@ func (r Reader) readSource(source, target shardID) (kept []posting, _ error) {
 // encodeIndex returns the segment's index. The writer omits a shard whose sources are lost, so that no damage stops
 // the archive. A verification omits the same ones as stored.
 func (b *Builder) encodeIndex(stored *indexDirectory) (object []byte, directory extent, _ error) {
-	var encoder indexEncoder
-	encoder.addShard(getStoredShard(b.state.Serial, 0), b.postings)
+	byLevel := [][]posting{b.postings}
 	for level := uint32(1); level <= maxLevel && getFirstWriter(level) <= b.state.Serial; level++ {
-		id, err := getStoredShard(b.state.Serial, level), errShardAbsent
-		var postings []posting
-		if stored == nil || int(level) < len(stored.levels) && len(stored.levels[level]) > 0 {
-			postings, err = b.base.mergeSources(id, id)
+		byLevel = append(byLevel, nil)
+	}
+	isOmitted := make([]bool, len(byLevel))
+	if err := b.base.archive.runEach(len(byLevel)-1, func(index int) (err error) {
+		level := index + 1
+		if isOmitted[level] = stored != nil &&
+			(level >= len(stored.levels) || len(stored.levels[level]) == 0); isOmitted[level] {
+			return nil
 		}
-		switch {
-		case err == nil:
-			encoder.addShard(id, postings)
-		case isShardLacking(err):
+		id := getStoredShard(b.state.Serial, uint32(level))
+		byLevel[level], err = b.base.mergeSources(id, id)
+		if isOmitted[level] = isShardLacking(err); isOmitted[level] {
+			return nil
+		}
+		return err
+	}); err != nil {
+		return nil, extent{}, err
+	}
+	var encoder indexEncoder
+	for level := range byLevel {
+		if isOmitted[level] {
 			encoder.directory.levels = append(encoder.directory.levels, nil)
-		default:
-			return nil, extent{}, err
+		} else {
+			encoder.addShard(getStoredShard(b.state.Serial, uint32(level)), byLevel[level])
 		}
+		byLevel[level] = nil
 	}
 	object, directory = encoder.finish()
 	return object, directory, nil

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxPrefetchCount blocks in different segments, with their manifests, fit the cache.
 	MaxPrefetchCount = 64
+	// maxReadBytes is two stripes, which a sequential reader holds in memory.
+	maxReadBytes = 9 << 20
 	// A lookup reads its whole stripe if denseMissCount of the last recentMissCount misses were in it.
 	denseMissCount, recentMissCount = 3, 8
 	// cachedEntryBytes is the memory of an entry besides its bodies.
@@ -76,6 +78,17 @@ func (s *Stripe) CountBytes(isSelected func(*Tile) bool) (byteCount int) {
 		byteCount += tile.length
 	}
 	return byteCount
+}
+
+// CutStripes returns the first of stripes that one read should take. It returns at least one.
+func CutStripes(stripes []Stripe, isSelected func(*Tile) bool) []Stripe {
+	byteCount := 0
+	for index := range stripes {
+		if byteCount += stripes[index].CountBytes(isSelected); byteCount > maxReadBytes && index > 0 {
+			return stripes[:index]
+		}
+	}
+	return stripes
 }
 
 // ReadStripes returns the entries of the selected tiles in consecutive stripes of manifest. They are sorted by

@@ -27,7 +27,7 @@ type Verification struct {
 	heads map[BranchKey]block.Hash
 	// isResolved holds the blocks of forked creators that checkHeld has found.
 	isResolved map[block.ID]bool
-	// entries are the unverified ones of the stripe before stripeCount.
+	// entries are the unverified ones of the stripes before stripeCount.
 	entries     []Entry
 	stripeCount int
 	blockCount  uint64
@@ -85,8 +85,9 @@ func (v *Verification) Advance() (hasMore bool, err error) {
 		if v.stripeCount == len(v.manifest.Stripes) {
 			return false, nil
 		}
-		v.entries, err = v.stored.ReadStripes(v.manifest, v.manifest.Stripes[v.stripeCount:][:1], SelectAll)
-		v.stripeCount++
+		stripes := CutStripes(v.manifest.Stripes[v.stripeCount:], SelectAll)
+		v.entries, err = v.stored.ReadStripes(v.manifest, stripes, SelectAll)
+		v.stripeCount += len(stripes)
 		return true, err
 	}
 	count := countWhile(v.entries, func(e *Entry) bool { return e.Position == v.entries[0].Position })
@@ -95,6 +96,9 @@ func (v *Verification) Advance() (hasMore bool, err error) {
 	}
 	if v.entries = v.entries[count:]; len(v.entries) == 0 {
 		v.entries = nil
+	}
+	if v.entries == nil ||
+		slices.ContainsFunc(v.manifest.Stripes, func(s Stripe) bool { return s.End == v.builder.next }) {
 		v.builder.EndStripe()
 		v.builder.dropTiles()
 	}
@@ -220,8 +224,8 @@ func (v *Verification) Complete() error {
 	if rebuilt.Checkpoint != v.stored.Checkpoint {
 		return fmt.Errorf("%w: the checkpoint does not follow from the blocks of segment %d", ErrInvalid, serial)
 	}
-	if err := v.stored.scrubIndex(serial); err != nil {
-		return err
-	}
-	return v.stored.archive.checkCopies(rebuilt.parts...)
+	return v.stored.archive.runAll(
+		func() error { return v.stored.scrubIndex(serial) },
+		func() error { return v.stored.archive.checkCopies(rebuilt.parts...) },
+	)
 }

@@ -19,8 +19,9 @@ func (s *Store) RaiseFloor(checkpoint archive.Checkpoint, windowBytes int64) (ha
 	current := s.files.floor.Load()
 	search := floorSearch{store: s, reader: s.archive.NewReader(checkpoint), current: current}
 	var next *floor
-	if first := current.getFirstSegment(); s.isOutsideWindow(first, windowBytes) && !s.isBackingUp() {
-		next, err = search.findFloorAbove(first)
+	s.exceedsWindow.Store(s.isOutsideWindow(current.getFirstSegment(), windowBytes))
+	if s.ExceedsWindow() && !s.isBackingUp() {
+		next, err = search.findFloorAbove(current.getFirstSegment())
 	}
 	// Damage above the floor must not delay a repair below it.
 	if next == nil && current != nil && current.reader.RewriteCount != checkpoint.RewriteCount {
@@ -38,6 +39,9 @@ func (s *Store) RaiseFloor(checkpoint archive.Checkpoint, windowBytes int64) (ha
 	}
 	return hasChanged, s.removeDeletedFiles()
 }
+
+// ExceedsWindow reports whether the last RaiseFloor has found a segment to delete.
+func (s *Store) ExceedsWindow() bool { return s.exceedsWindow.Load() }
 
 func (s *Store) isBackingUp() bool {
 	s.rebuildMu.Lock()

@@ -7,9 +7,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
-// maxArchiveReadBytes bounds the selected tiles of the stripes that a scan reads at once, after its first stripe.
-const maxArchiveReadBytes = 9 << 20
-
 // archiveScan is a scanner's state below the floor.
 type archiveScan struct {
 	// selected gives the blocks to return of each archived branch that has any. It is nil until it is needed.
@@ -135,12 +132,13 @@ func (s *Scanner) readStripes(serial uint32, from archive.Position) error {
 	isSelected := func(tile *archive.Tile) bool {
 		return s.archived.selected[tile.BranchKey].selects(tile.First, tile.Last)
 	}
-	stripes, count, end := cutStripes(manifest, from), 1, archive.GetPosition(serial+1, 0)
-	for byteCount := stripes[0].CountBytes(isSelected); count < len(stripes); count++ {
-		if byteCount += stripes[count].CountBytes(isSelected); byteCount > maxArchiveReadBytes || s.archived.end == 0 {
-			end = stripes[count-1].End
-			break
-		}
+	stripes, end := cutStripes(manifest, from), archive.GetPosition(serial+1, 0)
+	count := 1
+	if s.archived.end > 0 {
+		count = len(archive.CutStripes(stripes, isSelected))
+	}
+	if count < len(stripes) {
+		end = stripes[count-1].End
 	}
 	s.archived.entries, s.selectedEntries = nil, nil
 	if s.archived.entries, err = reader.ReadStripes(manifest, stripes[:count], isSelected); err == nil {

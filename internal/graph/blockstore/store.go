@@ -97,6 +97,7 @@ type Store struct {
 	networkID           block.Hash
 	segmentBytes        int64
 	windowBytes         int64
+	exceedsWindow       atomic.Bool
 	indexBytes          atomic.Int64
 	logger              *slog.Logger
 	onProblem           func(string)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -23,18 +25,21 @@ const (
 	// rewindDelay is how long the leader waits for the archive's last blocks, or for its metadata, before it continues
 	// an earlier segment. A restore can have dropped those blocks for good.
 	rewindDelay = 30 * time.Minute
+	// maxCandidateCount lets each sibling verify a segment while the leader builds a third.
+	maxCandidateCount = network.NodeCount
 	// maxAbandonedCount bounds the uploads that await their deletion.
 	maxAbandonedCount = 16
 )
 
-// uploader is the leader's part: it builds, stores, offers and commits one segment after another.
+// uploader is the leader's part: it builds, stores, offers and commits each segment.
 type uploader struct {
 	*archiver
 	jobs, deletions jobQueue
-	// base is the checkpoint that writer and candidate continue. At most one of those is set.
-	base      archive.Checkpoint
-	writer    *blockstore.ArchiveWriter
-	candidate *candidate
+	// Each of candidates, and then writer, continues the one before it, starting at base. Only the last candidate can
+	// be unstored, and then there is no writer.
+	base       archive.Checkpoint
+	candidates []*candidate
+	writer     *blockstore.ArchiveWriter
 	// blockedSince is when no writer could first continue base, or zero.
 	blockedSince time.Time
 	// abandoned are uploads that were never proposed.
@@ -48,62 +53,102 @@ type uploader struct {
 // candidate is a segment on its way to a commit.
 type candidate struct {
 	*archive.Segment
+	previous                        archive.Checkpoint
 	isStored, isVerified, isRefused bool
 	// wasProposed is set once the segment may be committed, even much later. Its objects are then never deleted.
 	wasProposed, isProposing bool
 	// verifier has been asked at offeredAt, and the first sibling at firstOfferedAt.
-	verifier                  Neighbor
+	// lastVerifier stays after a verdict without a result.
+	verifier, lastVerifier    Neighbor
 	offeredAt, firstOfferedAt time.Time
 }
 
 func (u *uploader) advance() {
+	if u.refreshCheckpoint(); len(u.candidates) > 0 && u.candidates[0].Checkpoint == u.committed {
+		u.base, u.candidates = u.committed, u.candidates[1:]
+	}
+	refusedIndex := slices.IndexFunc(u.candidates, func(next *candidate) bool { return next.isRefused })
+	isValid := u.isWriter && u.base == u.committed && refusedIndex != 0
+	if isValid {
+		u.advanceCandidates()
+	}
 	if u.jobs.isBusy {
 		return
 	}
-	if u.refreshCheckpoint(); !u.isWriter || u.base != u.committed {
+	if refusedIndex == 0 { // No object is ever overwritten, since another sibling may have verified it.
+		u.refusal = fmt.Errorf("a sibling cannot read %s back; all three nodes need the same store",
+			describeSegment(u.candidates[0].Checkpoint))
+		u.notBefore = u.Loop.Now().Add(refusalDelay)
+	}
+	if !isValid {
 		u.reset()
 	}
 	u.deleteAbandoned()
-	switch next := u.candidate; {
-	case !u.isWriter:
+	if !u.isWriter {
 		u.refusal = nil
-	case u.Loop.Now().Before(u.notBefore):
-	case next == nil && u.scrubber.filled != nil:
-		u.buildRepair()
-	case next == nil:
-		if lostSerial := u.scrubber.takeLostSerial(); lostSerial > 0 {
-			u.Logger.Warn("the archive is written again", "from_segment", lostSerial, "cause", "its metadata is lost")
-			u.startWriter(lostSerial)
-		} else if u.writer == nil {
-			u.startWriter(u.base.SegmentCount + 1)
-		} else {
-			u.advanceWriter()
-		}
-	case next.isRefused: // No object is ever overwritten, since another sibling may have verified it.
-		u.refusal = fmt.Errorf(
-			"a sibling cannot read %s back; all three nodes need the same store",
-			describeSegment(next.Checkpoint),
-		)
-		u.notBefore = u.Loop.Now().Add(refusalDelay)
-		u.reset()
-	case !next.isStored:
-		u.runJob(&u.jobs, next.Store, func() {
-			next.isStored = true
-			u.advance()
-		})
-	case !next.isVerified:
-		u.offer(next)
-	case !next.isProposing:
-		u.propose(next)
+	} else if !u.Loop.Now().Before(u.notBefore) {
+		u.startJob()
 	}
 }
 
-func (u *uploader) reset() {
-	if next := u.candidate; next != nil && !next.wasProposed && len(u.abandoned) < maxAbandonedCount {
-		next.Release()
-		u.abandoned = append(u.abandoned, next.Segment)
+func (u *uploader) advanceCandidates() {
+	for index, next := range u.candidates {
+		switch {
+		case !next.isStored || next.isRefused:
+			return
+		case !next.isVerified:
+			u.offer(next, u.candidates[:index])
+		case index == 0 && !next.isProposing:
+			u.propose(next)
+		}
 	}
-	u.base, u.writer, u.candidate, u.blockedSince, u.jobs.err = u.committed, nil, nil, time.Time{}, nil
+}
+
+func (u *uploader) startJob() {
+	count, lostSerial := len(u.candidates), uint32(0)
+	if count == 0 {
+		lostSerial = u.scrubber.takeLostSerial()
+	}
+	switch {
+	case count > 0 && !u.candidates[count-1].isStored:
+		next := u.candidates[count-1]
+		u.runJob(&u.jobs, next.Store, func() {
+			next.isStored = true
+			next.Release()
+			u.advance()
+		})
+	case lostSerial > 0:
+		u.Logger.Warn("the archive is written again", "from_segment", lostSerial, "cause", "its metadata is lost")
+		u.startWriter(lostSerial)
+	case u.scrubber.filled != nil && count == 0:
+		u.buildRepair()
+	case u.scrubber.filled != nil || count == maxCandidateCount:
+	case u.writer == nil:
+		u.startWriter(u.getLastCheckpoint().SegmentCount + 1)
+	default:
+		u.advanceWriter()
+	}
+}
+
+// getLastCheckpoint returns what the next segment continues.
+func (u *uploader) getLastCheckpoint() archive.Checkpoint {
+	if len(u.candidates) == 0 {
+		return u.base
+	}
+	return u.candidates[len(u.candidates)-1].Checkpoint
+}
+
+func (u *uploader) addCandidate(segment *archive.Segment) {
+	u.writer, u.candidates = nil, append(u.candidates, &candidate{Segment: segment, previous: u.getLastCheckpoint()})
+}
+
+func (u *uploader) reset() {
+	for _, next := range u.candidates {
+		if next.Release(); !next.wasProposed && len(u.abandoned) < maxAbandonedCount {
+			u.abandoned = append(u.abandoned, next.Segment)
+		}
+	}
+	u.base, u.writer, u.candidates, u.blockedSince, u.jobs.err = u.committed, nil, nil, time.Time{}, nil
 }
 
 func (u *uploader) deleteAbandoned() {
@@ -115,9 +160,9 @@ func (u *uploader) deleteAbandoned() {
 // startWriter replaces the writer by one of the segment at serial, which drops any later segments.
 func (u *uploader) startWriter(serial uint32) {
 	u.writer = nil
-	base, settings, now := u.base, u.Registry.State().Roster.Settings(), u.Loop.Now()
+	base, settings, now := u.getLastCheckpoint(), u.Registry.State().Roster.Settings(), u.Loop.Now()
 	upload := archive.Upload{Serial: serial, ID: u.drawUploadID()}
-	if u.blockedSince.IsZero() || u.IsCatchingUp() {
+	if u.blockedSince.IsZero() || u.IsCatchingUp() || len(u.candidates) > 0 {
 		u.blockedSince = now
 	}
 	mayRewind := now.Sub(u.blockedSince) > rewindDelay
@@ -169,7 +214,7 @@ func (u *uploader) advanceWriter() {
 		return err
 	}, func() {
 		if segment != nil {
-			u.writer, u.candidate = nil, &candidate{Segment: segment}
+			u.addCandidate(segment)
 		} else {
 			u.writer = writer
 		}
@@ -188,46 +233,68 @@ func (u *uploader) buildRepair() {
 		segment, err = repair.BuildSegment(base, id)
 		return err
 	}, func() {
-		u.candidate = &candidate{Segment: segment}
+		u.addCandidate(segment)
 		u.advance()
 	})
 }
 
-func (u *uploader) offer(next *candidate) {
-	siblings, _ := u.ListNeighbors()
+// offer asks a sibling that verifies none of earlier. A sibling drops an offer for the next, so next displaces a later
+// candidate only if no sibling is idle.
+func (u *uploader) offer(next *candidate, earlier []*candidate) {
 	now := u.Loop.Now()
 	if next.firstOfferedAt.IsZero() {
 		next.firstOfferedAt = now
 	}
-	if len(siblings) == 0 || next.verifier != nil && !next.verifier.IsClosed() && now.Sub(next.offeredAt) < offerTimeout {
+	if next.verifier != nil && !next.verifier.IsClosed() && now.Sub(next.offeredAt) < offerTimeout {
+		return
+	}
+	removeVerifiers := func(siblings []Neighbor, candidates []*candidate) []Neighbor {
+		return slices.DeleteFunc(slices.Clone(siblings), func(sibling Neighbor) bool {
+			return slices.ContainsFunc(candidates, func(other *candidate) bool { return other.verifier == sibling })
+		})
+	}
+	siblings, _ := u.ListNeighbors()
+	if len(siblings) > 1 {
+		siblings = slices.DeleteFunc(siblings, func(sibling Neighbor) bool { return sibling == next.lastVerifier })
+	}
+	if idle := removeVerifiers(siblings, u.candidates); len(idle) > 0 {
+		siblings = idle
+	} else if siblings = removeVerifiers(siblings, earlier); len(siblings) == 0 {
 		return
 	}
 	// The siblings take turns, which shares the work and exercises both their settings.
 	u.siblingIndex++
-	next.verifier, next.offeredAt = siblings[u.siblingIndex%len(siblings)], now
-	next.verifier.SendNow(&wire.ArchiveOffer{Previous: []byte(u.base.Encode()), Next: []byte(next.Checkpoint.Encode())})
+	chosen := siblings[u.siblingIndex%len(siblings)]
+	for _, other := range u.candidates {
+		if other.verifier == chosen {
+			other.verifier, other.lastVerifier = nil, nil
+		}
+	}
+	next.verifier, next.lastVerifier, next.offeredAt = chosen, chosen, now
+	chosen.SendNow(&wire.ArchiveOffer{Previous: []byte(next.previous.Encode()), Next: []byte(next.Checkpoint.Encode())})
 }
 
 func (u *uploader) handleVerdict(verdict *wire.ArchiveVerdict) {
-	next := u.candidate
-	if next == nil || next.isVerified || next.isRefused || string(verdict.Next) != next.Checkpoint.Encode() {
+	for _, next := range u.candidates {
+		if next.isVerified || next.isRefused || string(verdict.Next) != next.Checkpoint.Encode() {
+			continue
+		}
+		next.isVerified, next.isRefused = verdict.Result == wire.ArchiveVerified, verdict.Result == wire.ArchiveRefused
+		if next.verifier = nil; next.isVerified {
+			u.refusal = nil
+			u.advance()
+		}
 		return
-	}
-	next.isVerified, next.isRefused = verdict.Result == wire.ArchiveVerified, verdict.Result == wire.ArchiveRefused
-	if next.verifier = nil; next.isVerified {
-		u.refusal = nil
-		u.advance()
 	}
 }
 
 // isRepairing reports whether a repaired segment is on its way to a commit.
 func (u *uploader) isRepairing() bool {
-	return u.candidate != nil && u.candidate.Checkpoint.RewriteCount != u.base.RewriteCount
+	return u.getLastCheckpoint().RewriteCount != u.base.RewriteCount
 }
 
 func (u *uploader) propose(next *candidate) {
 	next.wasProposed, next.isProposing = true, true
-	next.Release()
 	u.log.CommitArchiveCheckpoint(u.base.Encode(), next.Checkpoint.Encode(), func(error) {
 		// The log shows the outcome. Without a commit, the next heartbeat proposes again.
 		u.Loop.PostAfter(archiveJobPause, func() {
@@ -241,9 +308,10 @@ func (u *uploader) propose(next *candidate) {
 
 func (u *uploader) getProblem() (err error) {
 	now := u.Loop.Now()
-	if next := u.candidate; next != nil && !next.isVerified && !next.firstOfferedAt.IsZero() &&
-		now.Sub(next.firstOfferedAt) > maxUnverifiedDuration {
-		err = fmt.Errorf("no sibling has verified %s; see their logs", describeSegment(next.Checkpoint))
+	if index := slices.IndexFunc(u.candidates, func(next *candidate) bool {
+		return !next.isVerified && !next.firstOfferedAt.IsZero() && now.Sub(next.firstOfferedAt) > maxUnverifiedDuration
+	}); index >= 0 {
+		err = fmt.Errorf("no sibling has verified %s; see their logs", describeSegment(u.candidates[index].Checkpoint))
 	} else if !u.blockedSince.IsZero() && now.Sub(u.blockedSince) > maxUnverifiedDuration {
 		err = errors.New("the leader lacks blocks of the archive's last segment")
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// archiveJobPause follows each job of up to 15 ms, so that live ranges get the core. overloadedJobPause still
-	// allows three times the peak's groups.
+	// allows three times the peak's groups, and applies only within the window.
 	archiveJobPause    = 15 * time.Millisecond
 	overloadedJobPause = 100 * time.Millisecond
 	// archiveRetryDelay follows a failed job.
@@ -78,7 +78,7 @@ func (a *archiver) runJob(queue *jobQueue, job func() error, next func()) {
 			if queue.err == nil {
 				a.Logger.Error("using the archive failed and will be retried", "error", err)
 			}
-		} else if a.IsOverloaded() {
+		} else if a.IsOverloaded() && !a.Store.ExceedsWindow() {
 			pause = overloadedJobPause
 		}
 		queue.err = err

@@ -253,7 +253,8 @@ func (x *Index) step() (isComplete bool, err error) {
 	if err := x.freezeIfDue(); err != nil {
 		return false, fmt.Errorf("save index: %w", err)
 	}
-	if x.scanner == nil {
+	isNewScan := x.scanner == nil
+	if isNewScan {
 		if err := x.updateHeads(); err != nil {
 			return false, err
 		}
@@ -265,7 +266,10 @@ func (x *Index) step() (isComplete bool, err error) {
 	if err != nil {
 		x.scanner = nil
 	}
-	x.isAtEnd = isComplete
+	// A rising floor or a merge can have ended the scan. Damage ends the next one too.
+	if x.isAtEnd = isComplete; errors.Is(err, blockstore.ErrCorrupt) && !isNewScan {
+		return false, nil
+	}
 	return isComplete, err
 }
 
