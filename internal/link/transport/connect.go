@@ -22,6 +22,8 @@ const (
 	connectTimeout = 2 * time.Second
 	minBackoff     = 25 * time.Millisecond
 	maxBackoff     = time.Second
+	// maxRestartBackoff applies while a sibling's port is closed. Its restart waits for the next attempt.
+	maxRestartBackoff = 100 * time.Millisecond
 	// maxInboundHandshakes bounds the memory that unauthenticated connections hold.
 	maxInboundHandshakes = 128
 	// failureLogInterval limits the log lines about one dialed endpoint, and
@@ -33,7 +35,8 @@ const (
 func (t *Transport) keepDialing(ctx context.Context, key endpoint, address string) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		if t.isReplaced.Load() && key.peer.Member != t.options.Self.Member {
+		isSibling, delayLimit := key.peer.Member == t.options.Self.Member, maxBackoff
+		if t.isReplaced.Load() && !isSibling {
 			backoff = maxBackoff
 		} else if l, err := t.dial(ctx, key, address); err == nil {
 			t.serveDialedLink(ctx, l, address)
@@ -41,13 +44,18 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint, address strin
 			if time.Since(l.openedAt) > maxBackoff {
 				backoff = minBackoff
 			}
-		} else if ctx.Err() == nil && backoff == maxBackoff {
-			failureLog.Do(func() {
-				t.options.Logger.Warn("cannot connect", "channel", key.channel, "peer", key.peer.String(),
-					"address", address, "error", err)
-			})
+		} else {
+			if isSibling && errors.Is(err, syscall.ECONNREFUSED) {
+				delayLimit = maxRestartBackoff
+			}
+			if ctx.Err() == nil && backoff == maxBackoff {
+				failureLog.Do(func() {
+					t.options.Logger.Warn("cannot connect", "channel", key.channel, "peer", key.peer.String(),
+						"address", address, "error", err)
+				})
+			}
 		}
-		if !ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2)) {
+		if delay := min(backoff, delayLimit); !ctxtime.Sleep(ctx, delay/2+rand.N(delay/2)) {
 			return
 		}
 	}
