@@ -151,6 +151,9 @@ func (l *link) transmitFrame(laneIndex int, frame []byte) {
 		incoming.busyUntil = max(incoming.busyUntil, line.transmit(len(frame), sentAt))
 	}
 	arrivesAt := incoming.busyUntil + options.Delay(l.Peer(), l.host.peer) + clock.DrawDuration(0, options.MaxJitter)
+	if options.DrawLossDelay != nil {
+		arrivesAt += options.DrawLossDelay(l.Peer(), l.host.peer, len(frame))
+	}
 	incoming.lastArrival = max(incoming.lastArrival, arrivesAt)
 	incoming.inTransit = append(incoming.inTransit, packet{frame, laneIndex, incoming.lastArrival})
 	clock.Schedule(incoming.lastArrival-now, l.deliverFrames)

@@ -28,6 +28,8 @@ type Options struct {
 	Delay func(from, to network.Peer) time.Duration
 	// MaxJitter bounds a random extra delay for each frame.
 	MaxJitter time.Duration
+	// DrawLossDelay, if set, returns how long a frame waits for retransmissions. Later frames wait behind it.
+	DrawLossDelay func(from, to network.Peer, frameBytes int) time.Duration
 	// BytesPerSecond is the bandwidth of each direction of a link; 0 is unlimited.
 	BytesPerSecond int
 	// WindowBytes bounds the bytes of one lane that are in transit or in the
