@@ -65,8 +65,8 @@ func TestBusyMemberGetsNoMoreFramesFromAFastPeer(t *testing.T) {
 		t.Errorf("the fast member got %d frames in a second and the busy one %d, expected about 200 and 50",
 			fastCount, busyCount)
 	}
-	if failoverCount := m.getNode(2, 0).collectCounters().Failovers; failoverCount > 0 {
-		t.Errorf("the busy member failed over %d times", failoverCount)
+	if hedgeCount := m.getNode(2, 0).collectCounters().Hedges; hedgeCount > 0 {
+		t.Errorf("the busy member hedged %d subscriptions", hedgeCount)
 	}
 	m.expectConvergence(200 * time.Millisecond)
 }

@@ -22,8 +22,9 @@ type Counters struct {
 	GateChecks uint64
 	// Repairs counts subscriptions opened because a neighbor stayed ahead.
 	Repairs uint64
-	// Failovers counts the times that a neighbor's announced frame was overdue.
-	Failovers uint64
+	// Hedges counts the subscriptions opened because a parent's frame was late, and Failovers the times that
+	// routes left a neighbor whose frames stayed late.
+	Hedges, Failovers uint64
 	Fetches   uint64
 	// InvalidFrames counts links closed for a protocol violation.
 	InvalidFrames uint64
@@ -155,7 +156,7 @@ func (r *Replica) collectCounters() Counters {
 	counters := r.counters
 	counters.GateChecks = r.gate.CountChecks()
 	counters.Repairs = r.table.RepairCount
-	counters.Failovers = r.table.FailoverCount
+	counters.Hedges, counters.Failovers = r.table.HedgeCount, r.table.FailoverCount
 	counters.Fetches = r.fetcher.FetchCount
 	counters.InvalidFrames = r.links.violationCount
 	counters.RestoredRanges = r.maintainer.GetRestoredCount()

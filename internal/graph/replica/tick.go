@@ -151,7 +151,7 @@ func (t *ticker) startTick() {
 	t.host.receiveFromLinks(false, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
-	t.table.DetectSilence(t.lateness > t.pacing.getInterval() || t.hasUnread, now)
+	t.table.HedgeLateNeighbors(t.lateness > t.pacing.getInterval() || t.hasUnread, now)
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
 	if t.isContinuous {
@@ -289,6 +289,8 @@ func (r *Replica) sendTick(recipient *connection) {
 	}
 	if neighbor.IsSibling() {
 		tick.Number = r.ticker.number
+	} else if isDue {
+		recipient.Send(&wire.Clock{Milliseconds: r.server.GetClock()})
 	}
 	recipient.expectsTick = isDue
 	recipient.Send(&tick)

@@ -83,8 +83,8 @@ func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
 	paused.loop.SetPaused(true)
 	m.runLoad(200*time.Millisecond, listIndexes(organizationCount)...)
 	m.expectExposed(100*time.Millisecond, []*node{sibling}, m.listHeads()...)
-	if counters := sibling.collectCounters(); counters.Failovers == 0 || counters.Repairs > 0 {
-		t.Errorf("the sibling's counters are %+v, expected a failover and no repair", counters)
+	if counters := sibling.collectCounters(); counters.Hedges == 0 || counters.Repairs > 0 {
+		t.Errorf("the sibling's counters are %+v, expected a hedge and no repair", counters)
 	}
 	paused.loop.SetPaused(false)
 	m.expectConvergence(300 * time.Millisecond)

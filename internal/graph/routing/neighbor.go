@@ -78,10 +78,9 @@ type Neighbor struct {
 	headPosition       int
 	stalledAt          time.Time // when one of its gaps was last found stalled
 
-	// The Tick of tickedAt announced a frame for frameDueAt, unless frameDeadline is zero.
-	tickedAt, frameDueAt, frameDeadline time.Time
-	lateness                            time.Duration
-	isSilent                            bool
+	frames frameSchedule
+	// isSilent means that its frames have been late for failoverDelay.
+	isSilent bool
 
 	queue linkQueue
 }

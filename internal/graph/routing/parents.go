@@ -87,6 +87,8 @@ func (t *Table) selectParent(index int, now time.Time) {
 	}
 	if t.isEntryRedundant {
 		t.setSecondParent(index, second)
+	} else if hedge := creator.secondParent; hedge != nil && !hedge.canServeLive(index) {
+		t.setSecondParent(index, nil)
 	}
 }
 

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ type fakeNeighbor struct {
 	network.Link
 	*Neighbor
 	peer         network.Peer
+	roundTrip    time.Duration
 	isFull       bool
 	isSubscribed bool
 	sentLasts    []uint64
@@ -34,7 +36,7 @@ func (n *fakeNeighbor) RoundTrip() time.Duration {
 	if n.peer.Member == selfID {
 		return 0
 	}
-	return 40 * time.Millisecond
+	return cmp.Or(n.roundTrip, 40*time.Millisecond)
 }
 
 type fakeOutbox struct{ *fakeNeighbor }
@@ -116,7 +118,7 @@ func (f *fixture) ReadSignedRange(creator block.MemberID, sequence uint64) (bloc
 func (f *fixture) advance(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
-		f.DetectSilence(false, f.now)
+		f.HedgeLateNeighbors(false, f.now)
 		f.Repair(f.now)
 	}
 }
@@ -247,37 +249,6 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 		f.SelectParents(f.now)
 		f.expectSubscriptions(step.expected)
 	}
-}
-
-func TestOverdueFrameMovesTheSubscriptionUntilTheParentReturns(t *testing.T) {
-	f := newFixture(t)
-	f.addPeer("parent", 0)
-	f.addPeer("second", 60)
-	f.deliver("parent", 10)
-	f.receive("parent", &wire.Tick{NextMilliseconds: 20})
-	f.advance(20*time.Millisecond + failoverDelay)
-	f.expectSubscriptions("parent")
-	f.advance(10 * time.Millisecond)
-	f.expectSubscriptions("parent", "second")
-	f.deliver("second", 20)
-	f.expectSubscriptions("second")
-
-	f.receive("parent", &wire.Tick{})
-	f.advance(10 * time.Millisecond)
-	f.SelectParents(f.now)
-	f.deliver("parent", 30)
-	f.advance(time.Second)
-	f.expectSubscriptions("parent")
-}
-
-func TestLateNodeDoesNotBlameItsNeighbors(t *testing.T) {
-	f := newFixture(t)
-	f.addPeer("parent", 0)
-	f.addPeer("second", 60)
-	f.deliver("parent", 10)
-	f.receive("parent", &wire.Tick{NextMilliseconds: 20})
-	f.DetectSilence(true, f.now.Add(500*time.Millisecond))
-	f.expectSubscriptions("parent")
 }
 
 func TestRedundantEntryTakesTheTwoNearestOfThreeEntries(t *testing.T) {

@@ -46,7 +46,7 @@ type creatorState struct {
 	subscribers []*Neighbor
 
 	parent *Neighbor
-	// secondParent leads to the organization's second entry, if entries are redundant.
+	// secondParent leads to the organization's second entry if entries are redundant, and is otherwise a hedge.
 	secondParent *Neighbor
 	tentative    tentativeSubscription
 	// distance is over the parent, and entryDistance over this node's best link to another organization.
@@ -67,6 +67,7 @@ type Table struct {
 	gaps                 []advertisedGap // in order of checkAt
 	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
 	areAllRoutesOutdated bool
+	hadHedges            bool // at the last HedgeLateNeighbors
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
 	blockedCreators []int
@@ -74,7 +75,9 @@ type Table struct {
 	load            load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
-	// FailoverCount counts the times that a neighbor's announced frame was overdue.
+	// HedgeCount counts the subscriptions opened because a parent's frame was late.
+	HedgeCount uint64
+	// FailoverCount counts the times that routes left a neighbor whose frames stayed late.
 	FailoverCount uint64
 }
 

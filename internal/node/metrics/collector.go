@@ -172,7 +172,8 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("committed_blocks", "Blocks added to the block store.", counters.CommittedBlocks)
 	e.emitCounter("verified_signatures", "Range signatures verified.", counters.Signatures)
 	e.emitCounter("subscription_repairs", "Subscriptions opened because a neighbor stayed ahead.", counters.Repairs)
-	e.emitCounter("failovers", "Times that a neighbor's announced frame was overdue.", counters.Failovers)
+	e.emitCounter("hedges", "Second subscriptions opened because a parent's frame was late.", counters.Hedges)
+	e.emitCounter("failovers", "Times that routes left a neighbor whose frames stayed late.", counters.Failovers)
 	e.emitCounter("stalls", "Times that the node stopped exposing blocks that its neighbors hold.", counters.Stalls)
 	stallSeconds := 0.0
 	if status.Stall.Cause != "" {

@@ -231,6 +231,7 @@ func (m *mesh) sumCounters() (sum replica.Counters) {
 		sum.CommittedBlocks += counters.CommittedBlocks
 		sum.Repairs += counters.Repairs
 		sum.Failovers += counters.Failovers
+		sum.Hedges += counters.Hedges
 		sum.Fetches += counters.Fetches
 	}
 	return sum
@@ -316,8 +317,9 @@ func main() {
 	after, nodeSeconds := m.sumCounters(), float64(len(m.nodes))*(m.Elapsed()-from).Seconds()
 	// Each repeat that a node receives may have entered the organization, which needs one copy for three nodes.
 	copies := float64(after.ReceivedBlocks-before.ReceivedBlocks) / float64(after.CommittedBlocks-before.CommittedBlocks)
-	fmt.Printf("copies %.2f  outside per node: %.0f frames/s %.1f kB/s  failovers/s %.2f  repairs/s %.2f  fetches %d\n",
+	fmt.Printf("copies %.2f  outside per node: %.0f frames/s %.1f kB/s  hedges/s %.1f  failovers/s %.2f  repairs/s %.2f  fetches %d\n",
 		copies, float64(m.outsideFrames)/nodeSeconds, float64(m.outsideBytes)/nodeSeconds/1000,
+		float64(after.Hedges-before.Hedges)/nodeSeconds,
 		float64(after.Failovers-before.Failovers)/nodeSeconds, float64(after.Repairs-before.Repairs)/nodeSeconds,
 		after.Fetches-before.Fetches)
 }

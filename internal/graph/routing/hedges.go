@@ -1,0 +1,153 @@
+package routing
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// While a parent's frames are late, the node hedges: it takes that parent's creators from second neighbors too. Routes
+// and advertised distances stay as they are. See journal/hedged-subscriptions.md.
+const (
+	// minLateness exceeds the jitter of a healthy neighbor's ticks.
+	minLateness = 12 * time.Millisecond
+	// A hedge outlasts the lateness by 1/latenessPerHold of it, in which a node that has stalled catches up.
+	latenessPerHold = 4
+	// failoverDelay is how long a neighbor may stay late before the routes leave it.
+	failoverDelay = 500 * time.Millisecond
+)
+
+// frameSchedule tracks whether a neighbor's frames arrive as its Ticks announce them.
+type frameSchedule struct {
+	// dueAt is when the next frame would arrive over a link without a queue, or zero if none is announced.
+	dueAt time.Time
+	// lateness is 0 unless the frame is late, and the neighbor or its link is to blame.
+	lateness time.Duration
+	// The neighbor's creators are hedged from hedgedAt, unless that is zero, until hedgedUntil.
+	hedgedAt, hedgedUntil time.Time
+}
+
+// IsTicking reports whether the neighbor has announced a further frame.
+func (n *Neighbor) IsTicking() bool { return !n.frames.dueAt.IsZero() }
+
+func (n *Neighbor) isHedged() bool { return !n.frames.hedgedAt.IsZero() }
+
+func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
+	n.frames.dueAt = time.Time{}
+	if tick.NextMilliseconds == 0 {
+		return
+	}
+	n.frames.dueAt = now.Add(time.Duration(tick.NextMilliseconds) * time.Millisecond)
+	// After a loss, TCP can deliver frames regularly for seconds, but each of them late.
+	if !n.isSibling && n.queue.sampledAt.Equal(now) {
+		n.frames.dueAt = n.frames.dueAt.Add(-n.queue.delay)
+	}
+}
+
+// HedgeLateNeighbors starts and ends hedges. Call it after reading every link. A node that is late itself, or that
+// hears from few neighbors in time, starts none: the missing frames are probably on its own machine or line.
+func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
+	lateBalance := 0
+	for _, neighbor := range t.neighbors {
+		if neighbor.measureLateness(now) > 0 {
+			lateBalance++
+		} else if neighbor.IsTicking() {
+			lateBalance--
+		}
+	}
+	// On congested links, repeated ranges would only lengthen the queues.
+	isCongested := t.isQueueForming(now)
+	hasHedges := false
+	for _, neighbor := range t.neighbors {
+		frames := &neighbor.frames
+		frames.lateness = neighbor.measureLateness(now)
+		if !neighbor.isSilent && (isCongested || !neighbor.isHedged() && (isLate || lateBalance > 1)) {
+			frames.lateness = 0
+		}
+		if frames.lateness > 0 {
+			frames.hedgedAt = cmp.Or(frames.hedgedAt, now)
+			frames.hedgedUntil = now.Add(min(frames.lateness, failoverDelay) / latenessPerHold)
+		} else if !now.Before(frames.hedgedUntil) {
+			frames.hedgedAt = time.Time{}
+		}
+		hasHedges = hasHedges || neighbor.isHedged()
+		if isSilent := neighbor.isHedged() && now.Sub(frames.hedgedAt) >= failoverDelay; isSilent != neighbor.isSilent {
+			neighbor.isSilent, t.areAllRoutesOutdated = isSilent, true
+			t.recordFailover(neighbor, now)
+		}
+	}
+	if (hasHedges || t.hadHedges) && !t.isEntryRedundant {
+		for index := range t.creators {
+			t.updateHedge(index)
+		}
+	}
+	t.hadHedges = hasHedges
+}
+
+// recordFailover keeps the routes from returning to a congested link as soon as they have left it idle.
+func (t *Table) recordFailover(neighbor *Neighbor, now time.Time) {
+	if !neighbor.isSilent {
+		return
+	}
+	t.FailoverCount++
+	for index := range t.creators {
+		if t.creators[index].parent == neighbor {
+			neighbor.routes[index].recordFailure(now)
+		}
+	}
+}
+
+func (n *Neighbor) measureLateness(now time.Time) time.Duration {
+	if lateness := now.Sub(n.frames.dueAt); n.IsTicking() && lateness >= minLateness {
+		return lateness
+	}
+	return 0
+}
+
+func (t *Table) updateHedge(index int) {
+	creator := &t.creators[index]
+	switch parent, hedge := creator.parent, creator.secondParent; {
+	case parent == nil || !parent.isHedged():
+		t.setSecondParent(index, nil)
+	case parent.frames.lateness > 0 && (hedge == nil || hedge.frames.lateness > 0):
+		if found := t.findHedge(index); found != nil {
+			t.setSecondParent(index, found)
+			t.HedgeCount++
+		}
+	}
+}
+
+// findHedge returns the peer that would deliver a creator's missing ranges first, or nil if the parent probably will.
+func (t *Table) findHedge(index int) *Neighbor {
+	parent := t.creators[index].parent
+	// TCP repairs a loss in a round trip, and a stall is likely to last as long again as it has.
+	lateness := int(parent.frames.lateness.Milliseconds())
+	remainingWait := max(lateness, 2*parent.delay)
+	entryDistance := int(parent.routes[index].distance)
+	if !parent.isSibling {
+		entryDistance += parent.delay + hopCost
+	}
+	best, bestRank := noCandidate, 0
+	for _, neighbor := range t.neighbors {
+		route := &neighbor.routes[index]
+		if neighbor.isSibling || neighbor.isHedged() || route.isSubscribed || route.distance == wire.Unreachable ||
+			!neighbor.canServeLive(index) {
+			continue
+		}
+		cost := neighbor.delay + hopCost
+		option := candidate{neighbor: neighbor, distance: int(route.distance) + cost, entry: neighbor.peer}
+		rank := max(option.distance-entryDistance-lateness, neighbor.delay+cost)
+		if rank >= remainingWait {
+			continue
+		}
+		// A peer that is as far as this organization's subscribers may be one of them, at a sibling.
+		if int(route.distance) >= entryDistance+cost {
+			rank += wire.Unreachable
+		}
+		if best.neighbor == nil || rank < bestRank || rank == bestRank && t.isNearer(index, option, best) {
+			best, bestRank = option, rank
+		}
+	}
+	return best.neighbor
+}
