@@ -29,6 +29,7 @@ type Change struct {
 	ActivateFormat  *FormatActivation `json:"activate_format,omitempty"`
 	UpdateEndpoints *EndpointUpdate   `json:"update_endpoints,omitempty"`
 	RaiseQuota      *QuotaIncrease    `json:"raise_quota,omitempty"`
+	AssignRegions   *RegionAssignment `json:"assign_regions,omitempty"`
 	Vote            *Vote             `json:"vote,omitempty"`
 }
 
@@ -54,6 +55,7 @@ func (c *Change) listActions() []action {
 	actions = appendIfSet(actions, c.ActivateFormat)
 	actions = appendIfSet(actions, c.UpdateEndpoints)
 	actions = appendIfSet(actions, c.RaiseQuota)
+	actions = appendIfSet(actions, c.AssignRegions)
 	return appendIfSet(actions, c.Vote)
 }
 
@@ -208,7 +210,7 @@ func (r governorRemoval) appendEncoding(dst []byte) []byte {
 	return r.governors.appendEncoding(r.cause.appendEncoding(append(dst, r.cause.getKind())))
 }
 
-// FormatActivation declares that members may create blocks of a later format
+// FormatActivation declares that members may sign data of a later format
 // version. Governors sign it once all members run software that reads it.
 type FormatActivation struct {
 	Version uint64 `json:"version"`
@@ -267,6 +269,8 @@ func readChange(reader *binenc.Reader, kind uint64) (change Change) {
 		if reader.ReadUvarint("member flag", 0, 1) == 1 {
 			change.RaiseQuota.Member = new(readMember())
 		}
+	case kindAssignRegions:
+		change.AssignRegions = readRegionAssignment(reader)
 	case kindVote:
 		change.Vote = &Vote{Amendment: readHash(), Serial: readNumber("serial")}
 		credential, _, err := block.DecodeCredential(reader.ReadBytes("credential", block.CredentialSize))

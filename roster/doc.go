@@ -42,6 +42,8 @@ var (
 	ErrNameInUse = errors.New("name is in use")
 	// ErrTooManyMembers reports an admission beyond MaxMembers.
 	ErrTooManyMembers = errors.New("too many members")
+	// ErrFormatInactive reports an update of a format that the governors have not activated.
+	ErrFormatInactive = errors.New("the format is not activated")
 	// ErrBelowThreshold reports an amendment with too few signatures.
 	ErrBelowThreshold = errors.New("too few governor signatures")
 )

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -15,7 +16,8 @@ type Link struct {
 // the acceptor's ID. A link whose direction or endpoints change is in both lists. change need not be signed.
 func (r *Roster) ListLinkChanges(change Change, degree int) (opened, closed []Link) {
 	before, after := selectActive(r.members), r.predictActiveMembers(change)
-	base := buildTopology(r.networkID, after, degree)
+	regions := cmp.Or(change.AssignRegions, &r.regions).Regions
+	base := buildTopology(r.networkID, after, regions, degree)
 	linksBefore := listLinks(before, r.getLinkableTopology(degree))
 	linksAfter := listLinks(after, adaptTopology(r.networkID, after, base, degree))
 	return subtractLinks(linksAfter, linksBefore), subtractLinks(linksBefore, linksAfter)

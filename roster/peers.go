@@ -10,8 +10,13 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// minDegree keeps a member linked during the outage of one peer.
-const minDegree = 2
+const (
+	// minDegree keeps a member linked during the outage of one peer.
+	minDegree = 2
+	// One in peersPerRegionalPeer of a member's peers is taken from its own region first. The others stay independent
+	// of the regions, so the members of one region cannot eclipse it. See journal/regional-peers.md.
+	peersPerRegionalPeer = 3
+)
 
 // Peer is an organization to keep a link with.
 type Peer struct {
@@ -48,7 +53,8 @@ type topologyCache struct {
 // getTopology requires c.mutex.
 func (c *topologyCache) getTopology(r *Roster, degree int) topology {
 	if c.peers == nil || c.degree != degree {
-		c.degree, c.peers, c.linkablePeers = degree, buildTopology(r.networkID, selectActive(r.members), degree), nil
+		c.degree, c.linkablePeers = degree, nil
+		c.peers = buildTopology(r.networkID, selectActive(r.members), r.regions.Regions, degree)
 	}
 	return c.peers
 }
@@ -56,6 +62,7 @@ func (c *topologyCache) getTopology(r *Roster, degree int) topology {
 type vertex struct {
 	id             block.MemberID
 	rank           uint64
+	region         string
 	isOutboundOnly bool
 	// links maps each neighbor to the primary node index.
 	links map[*vertex]int
@@ -111,13 +118,14 @@ func (e edge) unlink() {
 }
 
 // buildTopology starts from a ring, which guarantees connectivity, and adds
-// edges greedily by priority. It takes O(n² log n) time for n members.
-func buildTopology(networkID block.Hash, members []*Member, degree int) topology {
+// edges greedily by priority, first within the regions. It takes O(n² log n) time for n members.
+func buildTopology(networkID block.Hash, members []*Member, regions map[block.MemberID]string, degree int) topology {
 	degree = min(max(degree, minDegree), len(members)-1)
 	maxLoad := computeMaxLoad(degree)
 	vertices := createVertices(networkID, members)
 	var edges []edge
 	for i, a := range vertices {
+		a.region = regions[a.id]
 		for j := i + 1; j < len(vertices); j++ {
 			if e := newEdge(a, vertices[j]); j == i+1 || j-i == len(vertices)-1 {
 				e.link(maxLoad)
@@ -132,6 +140,7 @@ func buildTopology(networkID block.Hash, members []*Member, degree int) topology
 		}
 		return cmp.Or(x.a.id.Compare(y.a.id), x.b.id.Compare(y.b.id))
 	})
+	linkWithinRegions(edges, degree/peersPerRegionalPeer, maxLoad)
 	// The second pass gives up the balance between nodes to reach the degree.
 	for _, isBalanceRequired := range []bool{true, false} {
 		for _, e := range edges {

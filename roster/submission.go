@@ -70,6 +70,10 @@ func (r *Roster) checkFollows(amendment *Amendment) error {
 			}
 		}
 	}
+	if assignment := amendment.AssignRegions; assignment != nil && assignment.Serial <= r.regions.Serial {
+		return fmt.Errorf("the regions have serial %d, and those in effect %d; propose them again from the current roster",
+			assignment.Serial, r.regions.Serial)
+	}
 	if amendment.Admit != nil {
 		if err := r.checkAdmission(amendment.Admit); err != nil {
 			return err

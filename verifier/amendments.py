@@ -19,9 +19,11 @@ from codec import (
 from roster import (
     ACTIVATE_FORMAT,
     ADMIT,
+    ASSIGN_REGIONS,
     CHANGE_GOVERNORS,
     ORDERED_VERSION,
     RAISE_QUOTA,
+    REGIONS_VERSION,
     REMOVE_GOVERNOR,
     REMOVE_IN_EPOCH,
     REPLACE_ROOT_KEY,
@@ -42,6 +44,7 @@ KINDS = {
     "change_governors": CHANGE_GOVERNORS,
     "activate_format": ACTIVATE_FORMAT,
     "raise_quota": RAISE_QUOTA,
+    "assign_regions": ASSIGN_REGIONS,
 }
 
 
@@ -67,6 +70,11 @@ def encode_change(kind: int, value: object) -> bytes:
         return encode_json_governance(fields["governance"]) + encode_list(ratified)
     if kind == ACTIVATE_FORMAT:
         return encode_json_integer(parse_object(value, "version")["version"])
+    if kind == ASSIGN_REGIONS:
+        fields = parse_object(value, "serial regions")
+        regions = check_type(fields["regions"], dict)
+        entries = sorted(parse_hex(member, 8) + encode_json_text(name) for member, name in regions.items())
+        return encode_json_integer(fields["serial"]) + encode_list(entries)
     fields = parse_object(value, "base_bytes bytes_per_second", "member")
     quota = encode_json_integer(fields["base_bytes"]) + encode_json_integer(fields["bytes_per_second"])
     return quota + encode_optional_member(fields, "member")
@@ -92,7 +100,8 @@ def encode_amendment(data: bytes) -> bytes | None:
     require(len(kinds) == 1, f"amendment has {len(kinds)} changes, expected 1")
     removals = parse_list(fields.get("removals", []), parse_hex)
     require(fields.get("version", ORDERED_VERSION) == ORDERED_VERSION, "amendment's version is not 3")
-    version = ORDERED_VERSION if "version" in fields else 2 if removals else 1
+    unstated_version = REGIONS_VERSION if kinds == [ASSIGN_REGIONS] else 2 if removals else 1
+    version = ORDERED_VERSION if "version" in fields else unstated_version
     header = bytes([version, *kinds]) + parse_hex(fields["network"]) + parse_hex(fields["authority"])
     signatures = sorted(parse_list(fields.get("signatures", []), encode_signature))
     return header + (encode_list(removals) if version > 1 else b"") + change + encode_list(signatures)

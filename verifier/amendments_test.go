@@ -65,6 +65,21 @@ func TestVerifiersJoinTheSignaturesOfAnAmendmentsCopies(t *testing.T) {
 	}
 }
 
+func TestVerifiersAcceptRegionsInAFileAndInABundle(t *testing.T) {
+	network, directory := newVectorNetwork(t), t.TempDir()
+	regions := map[block.MemberID]string{network.Members[0].ID: "east", network.Members[2].ID: "süd"}
+	parsed := testnetwork.Must(bundle.Parse(readFile(t, vectorDirectory, "notes/complete-decision.json")))
+	for index, update := range testnetwork.Must(network.AssignRegions(regions)).Amendments() {
+		writeAmendment(t, directory, index, update.Encoding)
+		parsed.Amendments = append(parsed.Amendments, update.Encoding)
+	}
+	path := filepath.Join(t.TempDir(), "bundle.json")
+	requireNoError(t, os.WriteFile(path, testnetwork.Must(parsed.Encode()), 0o600))
+	if code := runBothVerifiers(t, path, "--amendment", directory); code == 1 {
+		t.Error("exit code is 1, expected a valid bundle")
+	}
+}
+
 // The revocation takes effect first, when no admission of its member does.
 func TestRevocationBarsAMemberThatIsAdmittedAfterIt(t *testing.T) {
 	network := newVectorNetwork(t)

@@ -30,8 +30,8 @@ from codec import (
 )
 
 ADMIT, REVOKE, REPLACE_ROOT_KEY, CHANGE_GOVERNORS, ACTIVATE_FORMAT, UPDATE_ENDPOINTS = range(1, 7)
-REMOVE_GOVERNOR, RAISE_QUOTA, VOTE, REMOVE_IN_EPOCH = range(7, 11)
-ORDERED_VERSION = 3
+REMOVE_GOVERNOR, RAISE_QUOTA, VOTE, REMOVE_IN_EPOCH, ASSIGN_REGIONS = range(7, 12)
+ORDERED_VERSION, REGIONS_VERSION = 3, 4
 MAX_UPDATE_BYTES = 262_144
 
 
@@ -164,6 +164,13 @@ def read_quota(reader: Reader) -> None:
     reader.read_varint("bytes_per_second", 1, 2**53 - 1)
 
 
+def read_region(reader: Reader) -> bytes:
+    """Return the member's ID. No bundle depends on its region."""
+    member_id = reader.read_fixed(8)
+    check_bounds("length of the region", len(reader.read_text("region").encode()), 1, 32)
+    return member_id
+
+
 def read_changes(reader: Reader, kind: int) -> list[Change]:
     if kind not in (REMOVE_GOVERNOR, REMOVE_IN_EPOCH):
         return [read_change(reader, kind)]
@@ -185,6 +192,10 @@ def read_change(reader: Reader, kind: int) -> Change:
         return GovernorChange(governance, hashes)
     if kind == ACTIVATE_FORMAT:
         return reader.read_varint("format version", 1, 7)
+    if kind == ASSIGN_REGIONS:
+        serial = reader.read_varint("serial", 1, 2**53 - 1)
+        check_ascending("members of the regions", reader.read_list("regions", 0, 4096, read_region))
+        return serial
     if kind == RAISE_QUOTA:
         read_quota(reader)
         return QuotaIncrease(reader.read_fixed(8 * check_bounds("member flag", reader.read_u8(), 0, 1)))
@@ -196,8 +207,9 @@ def read_change(reader: Reader, kind: int) -> Change:
 
 
 def read_update(reader: Reader) -> Update:
-    version = check_bounds("update version", reader.read_u8(), 1, ORDERED_VERSION)
-    kind = check_bounds("update kind", reader.read_u8(), ADMIT, REMOVE_IN_EPOCH)
+    version = check_bounds("update version", reader.read_u8(), 1, REGIONS_VERSION)
+    kind = check_bounds("update kind", reader.read_u8(), ADMIT, ASSIGN_REGIONS)
+    require((kind == ASSIGN_REGIONS) == (version == REGIONS_VERSION), f"update of kind {kind} has version {version}")
     require(kind != VOTE, "update is a vote")
     network_id, authority = reader.read_fixed(32), reader.read_fixed(32)
     removals = []

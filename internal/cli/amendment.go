@@ -291,6 +291,8 @@ func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
 			subject = formatMember(*change.RaiseQuota.Member)
 		}
 		fmt.Fprintf(w, "raise quota\t%s\nquota\t%s\n", subject, formatQuota(change.RaiseQuota.Quota))
+	case change.AssignRegions != nil:
+		describeRegions(w, change.AssignRegions, formatMember)
 	case change.ActivateFormat != nil:
 		fmt.Fprintf(w, "activate format\tversion %d\n", change.ActivateFormat.Version)
 	case change.UpdateEndpoints != nil:

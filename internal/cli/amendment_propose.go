@@ -57,7 +57,7 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 
 	activate := &cobra.Command{
 		Use:   "activate-format VERSION",
-		Short: "Allow blocks of a later format version",
+		Short: "Allow signed data of a later format version",
 		Args:  cobra.ExactArgs(1),
 	}
 	bindProposal(env, activate, func(_ *roster.Roster, arguments []string) (roster.Change, error) {
@@ -65,13 +65,13 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return roster.Change{}, fmt.Errorf("version %q is not a decimal number", arguments[0])
 		}
-		if version > block.FormatVersion {
-			env.printNote("warning: this build reads only format version %d", block.FormatVersion)
+		if version > roster.LatestFormat {
+			env.printNote("warning: this build reads only up to format version %d", roster.LatestFormat)
 		}
 		return roster.Change{ActivateFormat: &roster.FormatActivation{Version: version}}, nil
 	})
 	return newParentCommand("propose", "Write an unsigned amendment",
-		admit, revoke, replace, changeGovernors, newRaiseQuotaCommand(env), activate)
+		admit, revoke, replace, changeGovernors, newRaiseQuotaCommand(env), newAssignRegionsCommand(env), activate)
 }
 
 // bindProposal makes command write the amendment for the change that build returns.
@@ -94,6 +94,9 @@ func bindProposal(
 		amendment, err := members.Propose(change)
 		if errors.Is(err, roster.ErrNameInUse) {
 			return withHint(err, "pass --predecessor if this is the same organization under a new key")
+		}
+		if errors.Is(err, roster.ErrFormatInactive) {
+			return withHint(err, "pass an activate-format amendment first, once all members have upgraded")
 		}
 		if err != nil {
 			return err

@@ -102,7 +102,12 @@ func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
 	c.passAmendment("2.json", "revoke C --last-good-block none", "a", "secretariat")
 	c.expectFailure("amendment propose admit c2.join -o x.json"+rosterArguments, "--predecessor")
 	c.passAmendment("1.json", "admit c2.join --predecessor c", "a", "secretariat")
+	c.expectFailure("amendment propose assign-regions a=east -o x.json"+rosterArguments, "activate-format")
 	c.passAmendment("0.json", "activate-format 2", "a", "secretariat")
+	c.expectFailure("amendment propose assign-regions a=east a=west -o x.json"+rosterArguments, "expected one")
+	c.passAmendment("regions-1.json", "assign-regions a=East b=east d=west", "a", "secretariat")
+	c.passAmendment("regions-2.json", "assign-regions d=", "a", "secretariat")
+	c.expectSuccess("amendment show signed/regions-2.json"+rosterArguments, "region east: a")
 	c.expectFailure(
 		"member update-endpoints --root-key d.key --endpoint x:1,y:1,z:1 -o x.json"+rosterArguments,
 		"not the current root key",
@@ -114,7 +119,7 @@ func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
 
 	for _, expected := range []string{
 		"d bank active x:1 y:1 z:1", "c bank revoked after block 0", "c bank active c2:1", "format version 2",
-		"2 of 2 must sign",
+		"2 of 2 must sign", "a bank active in east",
 	} {
 		c.expectSuccess("member list"+rosterArguments, expected)
 	}

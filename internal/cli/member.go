@@ -124,6 +124,7 @@ type memberSummary struct {
 	LastGoodBlock *block.ID       `json:"last_good_block,omitempty"`
 	Predecessor   *block.MemberID `json:"predecessor,omitempty"`
 	Quota         roster.Quota    `json:"quota"`
+	Region        string          `json:"region,omitempty"`
 }
 
 func printRoster(env *environment, members *roster.Roster) error {
@@ -131,6 +132,7 @@ func printRoster(env *environment, members *roster.Roster) error {
 	for _, m := range members.Members() {
 		summaries = append(summaries, memberSummary{
 			m.ID, m.Name, m.Role, roster.Key(m.CurrentRootKey()), m.Endpoints, m.Revocation, m.Predecessor, m.Quota,
+			members.GetRegion(m.ID),
 		})
 	}
 	settings, governance := members.Settings(), members.Governance()
@@ -148,6 +150,9 @@ func printRoster(env *environment, members *roster.Roster) error {
 		fmt.Fprintln(w, "\nMEMBER\tNAME\tROLE\tSTATUS\tENDPOINTS")
 		for _, member := range summaries {
 			status := "active"
+			if member.Region != "" {
+				status += " in " + member.Region
+			}
 			if member.LastGoodBlock != nil {
 				status = fmt.Sprintf("revoked after block %d", member.LastGoodBlock.Sequence)
 			}

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/roster"
@@ -36,10 +35,10 @@ func checkActivatedFormat(update []byte) error {
 	if err != nil {
 		return newInvalidArgument("update: %v", err)
 	}
-	if activation := amendment.ActivateFormat; activation != nil && activation.Version > block.FormatVersion {
+	if activation := amendment.ActivateFormat; activation != nil && activation.Version > roster.LatestFormat {
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"the update activates format %d, and this node reads only up to format %d; upgrade all members first",
-			activation.Version, block.FormatVersion)
+			activation.Version, roster.LatestFormat)
 	}
 	return nil
 }

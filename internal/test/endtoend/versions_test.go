@@ -76,7 +76,7 @@ func TestNodeBelowTheActivatedFormatIsNotReady(t *testing.T) {
 	startAll(o)
 	path := filepath.Join(t.TempDir(), "amendment.json")
 	genesis := "--genesis=" + filepath.Join(filepath.Dir(o.Profile), "..", devnet.GenesisName)
-	runLace(t, "amendment", "propose", "activate-format", "2", genesis, "-o", path)
+	runLace(t, "amendment", "propose", "activate-format", "3", genesis, "-o", path)
 	runLace(t, "amendment", "sign", path, "--key", o.getRootKeyPath(), genesis)
 	requireLaceFails(t, "upgrade all members first", "--profile", o.Profile, "amendment", "submit", path)
 
@@ -90,7 +90,7 @@ func TestNodeBelowTheActivatedFormatIsNotReady(t *testing.T) {
 		1,
 		"/readyz",
 		http.StatusServiceUnavailable,
-		"failed format: the governors have activated format 2",
+		"failed format: the governors have activated format 3",
 	)
-	o.waitForStatusLine(`^1 .*  PROBLEM: the governors have activated format 2`)
+	o.waitForStatusLine(`^1 .*  PROBLEM: the governors have activated format 3`)
 }

@@ -96,6 +96,13 @@ func (n *Network) Revoke(current *roster.Roster, lastGood block.ID) []byte {
 	return n.SignAmendment(current, Must(current.Propose(roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})))
 }
 
+// AssignRegions returns the genesis roster with its format activated, and regions in effect.
+func (n *Network) AssignRegions(regions map[block.MemberID]string) (*roster.Roster, error) {
+	activation := roster.Change{ActivateFormat: &roster.FormatActivation{Version: roster.LatestFormat}}
+	activated := Must(n.Roster.Apply(n.Amend(n.Roster, activation)))
+	return activated.Apply(n.Amend(activated, roster.Change{AssignRegions: &roster.RegionAssignment{Regions: regions}}))
+}
+
 // SignAmendment returns the update, signed by just enough of the founders among the governors of current.
 func (n *Network) SignAmendment(current *roster.Roster, amendment *roster.Amendment) []byte {
 	governance := current.Governance()

@@ -191,6 +191,10 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	raiseQuota := func(member *block.MemberID) roster.Change {
 		return roster.Change{RaiseQuota: &roster.QuotaIncrease{Quota: roster.DefaultQuota(), Member: member}}
 	}
+	activate := amend(roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}})
+	assignRegions := amendVersion2(network, must(network.Roster.Apply(activate)), roster.Change{
+		AssignRegions: &roster.RegionAssignment{Regions: map[block.MemberID]string{first.ID: "east", second.ID: "west"}},
+	})
 	otherNetwork := propose(admission)
 	otherNetwork.Network[0] ^= 1
 	const signatureSize = 33 + 64
@@ -222,12 +226,9 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 			expectAdmitted(s)
 			s.LastGoodBlock = &block.ID{Creator: applicant.ID, Hash: network.ID}
 		}, admit, changeGovernors, byNewGovernor),
-		newValid(
-			"activate format",
-			first.ID,
-			func(*memberState) {},
-			amend(roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}}),
-		),
+		newValid("activate format", first.ID, func(*memberState) {}, activate),
+		newValid("assign regions", first.ID, func(*memberState) {}, activate, assignRegions),
+		newInvalid("regions in an update of version 3", activate, slices.Concat([]byte{3}, assignRegions[1:])),
 		newValid(
 			"update endpoints",
 			first.ID,

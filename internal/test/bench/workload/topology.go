@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 const (
@@ -21,9 +25,12 @@ type Edge struct {
 	PrimaryNodeIndex int
 }
 
-// BuildTopology returns the edges of a random or ring topology. The product
+// BuildTopology returns the edges of a random, ring or regional topology. The product
 // topology is not defined by the workload and is an error.
 func (w *Workload) BuildTopology() ([]Edge, error) {
+	if w.Network.Topology == TopologyRegional {
+		return w.buildRegionalTopology()
+	}
 	random := w.NewRandom("topology")
 	edges := buildCirculant(slices.Sorted(slices.Values(w.ListLinked())), w.Network.Degree)
 	switch w.Network.Topology {
@@ -43,6 +50,30 @@ func (w *Workload) BuildTopology() ([]Edge, error) {
 		return nil, fmt.Errorf("the workload does not define the edges of the topology %q", w.Network.Topology)
 	}
 	balancePrimaryLinks(edges, w.OrganizationCount, random)
+	return edges, nil
+}
+
+// buildRegionalTopology lets the product select the peers, in a roster of its own whose regions are the sites.
+func (w *Workload) buildRegionalTopology() (edges []Edge, err error) {
+	linked := w.ListLinked()
+	members := testnetwork.New(w.NewRandom("topology").Uint64(), len(linked), func(genesis *roster.Genesis) {
+		genesis.Governance = roster.NewGovernance(genesis.Governance.Governors[:1])
+	})
+	organizations, regions := map[block.MemberID]int{}, map[block.MemberID]string{}
+	for index, member := range members.Members {
+		organizations[member.ID], regions[member.ID] = linked[index], strconv.Itoa(w.Network.findSite(linked[index]))
+	}
+	assigned, err := members.AssignRegions(regions)
+	if err != nil {
+		return nil, fmt.Errorf("assign the sites as regions: %w", err)
+	}
+	for index, member := range members.Members {
+		for _, peer := range assigned.SelectPeers(member.ID, w.Network.Degree) {
+			if other := organizations[peer.Member]; linked[index] < other {
+				edges = append(edges, Edge{First: linked[index], Second: other, PrimaryNodeIndex: peer.PrimaryNodeIndex})
+			}
+		}
+	}
 	return edges, nil
 }
 

@@ -97,9 +97,9 @@ func (v *validator) checkNetwork(n *Network) {
 	case TopologyRing:
 		v.require(n.Degree < len(linked) && n.Degree%2 == 0,
 			"degree is %d, expected an even number below the %d linked organizations", n.Degree, len(linked))
-	case TopologyProduct:
+	case TopologyProduct, TopologyRegional:
 	default:
-		v.require(false, "topology is %q, expected random, ring or product", n.Topology)
+		v.require(false, "topology is %q, expected random, ring, regional or product", n.Topology)
 	}
 	v.requireDefined("sites", n.Sites...)
 	siteCounts := map[int]int{}
@@ -120,7 +120,7 @@ func (v *validator) checkNetwork(n *Network) {
 	)
 	needsPaths := slices.ContainsFunc(v.workload.Limits, func(limit Limit) bool { return limit.IsBeyondBestPath })
 	v.require(n.Topology != TopologyProduct || !needsPaths,
-		"topology is %q, but a limit with beyond_best_path needs random or ring", n.Topology)
+		"topology is %q, but a limit with beyond_best_path needs random, ring or regional", n.Topology)
 }
 
 func (v *validator) checkSegment(s *Segment) {

@@ -64,9 +64,10 @@ type Quota struct {
 
 // Values of Network.Topology.
 const (
-	TopologyRandom  = "random"
-	TopologyRing    = "ring"
-	TopologyProduct = "product"
+	TopologyRandom   = "random"
+	TopologyRing     = "ring"
+	TopologyProduct  = "product"
+	TopologyRegional = "regional"
 )
 
 // Segment is a part of the history that exists before time 0.
