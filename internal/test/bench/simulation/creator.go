@@ -130,6 +130,7 @@ func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
 			block.SignatureCheck{Key: c.keys.Credential.Key, ID: c.head, Signature: signed.Signature},
 			nil,
 		)
+		s.releases[c.organization].addRange(signed.Last())
 		s.hub.Publish(signed)
 		c.record.Counts.Simulated += signed.Count
 		c.unconfirmed = append(c.unconfirmed, publication{c.head.Sequence, at})

@@ -69,6 +69,9 @@ type linkAdapter struct {
 	// organizations maps the member indexes of messages. All nodes of a run list the same members in the same order.
 	organizations []int
 	subscriptions []subscription // by organization
+	// rangeAt is when the hub last sent a range, and isTicking says that the last frame has announced another.
+	rangeAt   time.Time
+	isTicking bool
 }
 
 type timedBytes struct {
@@ -152,14 +155,14 @@ func (l *linkAdapter) sendDueMessages() (isHolding bool) {
 			heldBytes += len(message.data)
 			return false
 		}
-		if len(frame) > 0 && len(frame)+len(message.data) > network.MaxFrameBytes {
+		if len(frame) > 0 && len(frame)+len(message.data) > network.MaxFrameBytes/2 {
 			l.Link.Send(frame)
 			frame = nil
 		}
 		frame = append(frame, message.data...)
 		return true
 	})
-	if frame != nil {
+	if frame = l.appendTick(frame, time.Now()); frame != nil {
 		l.Link.Send(frame)
 	}
 
@@ -169,7 +172,7 @@ func (l *linkAdapter) sendDueMessages() (isHolding bool) {
 	for _, frame := range l.submitted {
 		l.queuedBytes += len(frame.data)
 	}
-	return len(l.held) > 0
+	return len(l.held) > 0 || l.isTicking
 }
 
 // readFrames passes on the part of the received frames that is meant for the hub.

@@ -24,33 +24,53 @@ func (l *linkAdapter) holdMessages(frame timedBytes) {
 			l.Close(err)
 			return
 		}
-		if holdTime, isSent := l.classifyOutbound(message); isSent {
-			l.held = append(l.held, timedBytes{rest[:len(rest)-len(next)], frame.at.Add(holdTime)})
+		if dueAt, isSent := l.classifyOutbound(message, frame.at); isSent {
+			l.held = append(l.held, timedBytes{rest[:len(rest)-len(next)], dueAt})
 		}
 		rest = next
 	}
 }
 
-func (l *linkAdapter) classifyOutbound(message wire.Message) (holdTime time.Duration, isSent bool) {
+func (l *linkAdapter) classifyOutbound(message wire.Message, sentAt time.Time) (dueAt time.Time, isSent bool) {
 	switch message := message.(type) {
 	case *wire.Range:
-		return l.paths[l.simulation.trial.Organizations[message.Range.Creator]].getHoldTime(l.getTickInterval()), true
+		creator := l.simulation.trial.Organizations[message.Range.Creator]
+		l.rangeAt = sentAt
+		if releasedAt, isFound := l.simulation.releases[creator].findTime(message.Range.Last()); isFound {
+			sentAt = releasedAt
+		}
+		return sentAt.Add(l.paths[creator].getHoldTime(l.getTickInterval())), true
 	case *wire.Progress, *wire.Heads, *wire.State, *wire.DocumentOffer, *wire.Report:
 		// An advertisement must not overtake the ranges that it covers.
-		return l.simulation.paths.maxDelay, true
+		return sentAt.Add(l.simulation.paths.maxDelay), true
 	case *wire.Routes:
-		return 0, false // announceRoutes replaces the hub's distances
-	case *wire.Tick:
+		return sentAt, false // announceRoutes replaces the hub's distances
+	case *wire.Tick, *wire.Clock:
 		// The simulated members share one loop, whose delays must not look like a stall of each of them.
-		return 0, false
+		return sentAt, false // appendTick replaces them
 	case *wire.Subscribe:
 		l.subscriptions[l.organizations[message.Creator]].isOfHub = true
 	case *wire.Unsubscribe:
 		current := &l.subscriptions[l.organizations[message.Creator]]
 		current.isOfHub = false
-		return 0, !current.isOfMember
+		return sentAt, !current.isOfMember
 	}
-	return 0, true
+	return sentAt, true
+}
+
+// appendTick ends a frame as a node does. A link announces its next frame while it has recently carried ranges.
+func (l *linkAdapter) appendTick(frame []byte, now time.Time) []byte {
+	wasTicking := l.isTicking
+	l.isTicking = now.Sub(l.rangeAt) < l.simulation.paths.maxDelay+l.simulation.getPublishInterval()
+	if len(frame) == 0 && !l.isTicking && !wasTicking {
+		return frame
+	}
+	var tick wire.Tick
+	if l.isTicking {
+		tick.NextMilliseconds = uint64(l.getTickInterval().Milliseconds() + 2)
+	}
+	clock := wire.Clock{Milliseconds: uint64(now.Sub(l.simulation.startedAt).Milliseconds())}
+	return wire.Append(wire.Append(frame, protocol.Current, &clock), protocol.Current, &tick)
 }
 
 // filterMessages returns the messages of a real node's frame that the hub must handle.
@@ -77,6 +97,7 @@ func (l *linkAdapter) filterMessages(frame []byte) (kept []byte) {
 			if !l.subscriptions[creator].isOfHub && t.Workload.IsHonest(creator) {
 				continue
 			}
+			l.simulation.releases[creator].addRange(message.Range.Last())
 		}
 		kept = append(kept, encoding...)
 	}

@@ -60,6 +60,8 @@ type Simulation struct {
 	verifier   *skippingVerifier
 	targets    targetLog
 	creators   []*creator
+	releases   []releaseLog // by organization
+	startedAt  time.Time
 	transports []*transport.Transport
 	// isDeciding keeps the creators publishing after the end of the run.
 	isDeciding atomic.Bool
@@ -71,6 +73,7 @@ func Start(options Options) (*Simulation, error) {
 	w := options.Trial.Workload
 	s := &Simulation{
 		options: options, trial: options.Trial, paths: newPathTable(w, options.Peers), loop: eventloop.Start(),
+		releases: make([]releaseLog, w.OrganizationCount),
 		verifier: &skippingVerifier{inner: options.Trial.Roster.Verifier()},
 	}
 	if err := s.openHub(); err != nil {
@@ -94,6 +97,7 @@ func (s *Simulation) openHub() (err error) {
 	if err != nil {
 		return err
 	}
+	s.startedAt = time.Now()
 	s.hub, err = replica.New(replica.Options{
 		Loop: s.loop, FS: vfs.Default, Directory: filepath.Join(s.options.Directory, datadir.Membership),
 		Store: s.store, Roster: t.Roster, Self: network.Peer{Member: t.MemberIDs[t.Workload.ListSimulated()[0]]},
