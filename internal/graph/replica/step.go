@@ -212,6 +212,9 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.Tick:
 		sender.tickNumber = message.Number
 		return sender.neighbor.Handle(message, now)
+	case *wire.Clock:
+		// After a stall within this step, now would lower the link's base transit time, and so feign a queue.
+		return sender.neighbor.Handle(message, r.options.Loop.Now())
 	case *wire.Pace:
 		sender.pace.received = *message
 	case *wire.Balances:

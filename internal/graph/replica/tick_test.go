@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -95,4 +97,24 @@ func (m *mesh) listHeads() (heads []block.ID) {
 		heads = append(heads, chain.Head())
 	}
 	return heads
+}
+
+func TestStallWithinAStepLeavesNoFalseQueueOnTheLinks(t *testing.T) {
+	t.Parallel()
+	const organizationCount = 8
+	m := newMesh(t, organizationCount, 2)
+	m.runLoad(time.Second, listIndexes(organizationCount)...)
+	// The step began 300 ms before it reads these frames.
+	stalled := m.getNode(0, 1)
+	for _, open := range stalled.links.open {
+		sender := m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.peer == open.link.Peer() })]
+		clock := &wire.Clock{Milliseconds: sender.server.GetClock() - uint64(open.link.RoundTrip().Milliseconds()/2)}
+		if err := stalled.handleMessage(open, clock, m.Now().Add(-300*time.Millisecond)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.runLoad(time.Second, listIndexes(organizationCount)...)
+	if hedgeCount := stalled.collectCounters().Hedges; hedgeCount > 0 || stalled.table.HasQueues(m.Now()) {
+		t.Errorf("the node has opened %d hedges, and HasQueues is %t", hedgeCount, stalled.table.HasQueues(m.Now()))
+	}
 }

@@ -38,11 +38,11 @@ func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
 	if tick.NextMilliseconds == 0 {
 		return
 	}
-	n.frames.dueAt = now.Add(time.Duration(tick.NextMilliseconds) * time.Millisecond)
-	// After a loss, TCP can deliver frames regularly for seconds, but each of them late.
-	if !n.isSibling && n.queue.sampledAt.Equal(now) {
-		n.frames.dueAt = n.frames.dueAt.Add(-n.queue.delay)
+	// After a loss, TCP can deliver frames regularly for seconds, but each of them late. The frame's Clock shows that.
+	if !n.isSibling && !n.queue.sampledAt.Before(now) {
+		now = n.queue.sampledAt.Add(-n.queue.delay)
 	}
+	n.frames.dueAt = now.Add(time.Duration(tick.NextMilliseconds) * time.Millisecond)
 }
 
 // HedgeLateNeighbors starts and ends hedges. Call it after reading every link. A node that is late itself, or that

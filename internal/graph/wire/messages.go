@@ -119,7 +119,8 @@ type Pace struct {
 	RangeRate, Distance uint64
 }
 
-// Clock accompanies an advertisement or follows a Pack. The receiver derives from it how long the link's queues are.
+// Clock accompanies an advertisement or a Tick to a peer, or follows a Pack.
+// The receiver derives from it how long the link's queues are.
 type Clock struct {
 	// Milliseconds is the time since the sender started.
 	Milliseconds uint64
