@@ -25,7 +25,7 @@ type Counters struct {
 	// Hedges counts the subscriptions opened because a parent's frame was late, and Failovers the times that
 	// routes left a neighbor whose frames stayed late.
 	Hedges, Failovers uint64
-	Fetches   uint64
+	Fetches           uint64
 	// InvalidFrames counts links closed for a protocol violation.
 	InvalidFrames uint64
 	// ImportedForkRanges counts committed ranges outside their creator's main branch.
