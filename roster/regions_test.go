@@ -100,7 +100,8 @@ func TestCompetingRegionAssignmentsResolveAlikeInAnyOrder(t *testing.T) {
 		t.Errorf("the submission of a competing assignment returns %v", err)
 	}
 	later := applyAll(activated, network.Amend(afterEast, assignRegion(second, "north")), west, east)
-	if actual := []string{later.GetRegion(first), later.GetRegion(second)}; !slices.Equal(actual, []string{"east", "north"}) {
+	actual := []string{later.GetRegion(first), later.GetRegion(second)}
+	if !slices.Equal(actual, []string{"east", "north"}) {
 		t.Errorf("the regions are %q, expected those of the higher serial", actual)
 	}
 }
