@@ -66,6 +66,14 @@ func (t *Trigger) Fire() {
 	t.loop.Post(t.run)
 }
 
+// GetEarliestRun returns the end of the current interval, or the zero time before the first run.
+func (t *Trigger) GetEarliestRun() time.Time {
+	if lastRun := t.lastRun.Load(); lastRun != nil {
+		return lastRun.Add(time.Duration(t.interval.Load()))
+	}
+	return time.Time{}
+}
+
 // GetLateness returns how long after it was due the last run started. Call it on the loop.
 func (t *Trigger) GetLateness() time.Duration { return t.lateness }
 

@@ -31,6 +31,8 @@ type barriers struct {
 	queued, asking, applying []barrier
 	round                    uint64
 	askedTick                uint64
+	// leaderIndex is getReadIndex at the start of a leader's round.
+	leaderIndex uint64
 	// cancelHedge, unless it is nil, ends the timer of the latest round.
 	cancelHedge func()
 }
@@ -78,6 +80,11 @@ func (b *barriers) advance() error {
 
 // startRound asks the batched follower only if the other is late: a question would also flush its entries.
 func (b *barriers) startRound() {
+	if b.consensus.isLeader() {
+		if b.leaderIndex = b.getReadIndex(); b.leaderIndex > b.consensus.commit {
+			b.batcher.demandCommit()
+		}
+	}
 	batched, round := b.batcher.batchedFollower, b.round
 	if batched == nil {
 		b.query()
@@ -130,7 +137,7 @@ func (b *barriers) handleAnswer(answer *clusterwire.BarrierAnswer) {
 	}
 	index := answer.Index
 	if b.consensus.isLeader() {
-		index = b.getReadIndex()
+		index = b.leaderIndex
 	} else if index == 0 {
 		return
 	}

@@ -1,9 +1,9 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -38,11 +38,14 @@ type batcher struct {
 	proposals []timedProposal
 	// cancelHedge is nil unless a timer watches them.
 	cancelHedge func()
+	deferred    deferral
 }
 
 type timedProposal struct {
 	index uint64
 	at    time.Time
+	// isDeferred is set if a request waits only for the leader's fsync, and then for that of its own node.
+	isDeferred bool
 }
 
 // SelectFastSibling returns the sibling to ask first when one answer suffices, or NoNode, and how long to wait before
@@ -75,6 +78,7 @@ func (b *batcher) getHedgeDelay() time.Duration {
 func (b *batcher) reset() {
 	b.batchedFollower = nil
 	b.proposals = nil
+	b.endDeferral()
 }
 
 // tick batches the follower that is not the fastest of the responsive followers. A saturated one sends no report.
@@ -98,19 +102,62 @@ func (b *batcher) handleSpaceReport(peer *sibling, report *clusterwire.SpaceRepo
 	}
 }
 
-func (b *batcher) recordProposal(index uint64) {
-	b.proposals = append(b.proposals, timedProposal{index, b.Executor.Now()})
+// recordProposal decides which followers get the entry at index at once.
+func (b *batcher) recordProposal(index uint64, proposal *Proposal) {
+	origin := b.findDeferringOrigin(index, proposal)
+	b.proposals = append(b.proposals, timedProposal{index, b.Executor.Now(), origin != nil})
+	if origin != nil {
+		b.deferCommit(index, origin, proposal.Deadline)
+	} else {
+		b.endDeferral()
+	}
+	isLate := !b.scheduleHedge()
+	for _, peer := range b.siblings {
+		follower := &peer.follower
+		follower.appends.deferredBytes += len(proposal.Data)
+		isOrigin := follower.awaitedIndex >= index
+		isNeeded := isOrigin || !b.isSpared(peer, index)
+		if isNeeded && origin == nil {
+			follower.demandedIndex = index
+		}
+		// An origin needs the leader's progress too, whose packet costs more than the wait for a short fsync.
+		awaitsSync := isOrigin && len(b.consensus.held) == 0 && peer.isAdmitted &&
+			b.consensus.writeLatency <= min(peer.link.RoundTrip(), maxShortSync)
+		if isLate || !b.mayBatch(peer) || isNeeded && !awaitsSync {
+			follower.appends.markDue(index)
+		}
+	}
 }
 
-func (b *batcher) recordCommit() {
+// isSpared reports whether the other follower completes the quorum for the entry at index.
+func (b *batcher) isSpared(peer *sibling, index uint64) bool {
+	return peer == b.batchedFollower || b.siblings.getOther(peer).follower.awaitedIndex >= index
+}
+
+// mayBatch reports whether any entry for peer may wait.
+func (b *batcher) mayBatch(peer *sibling) bool {
+	// A link can have closed since the last tick, and the other follower's entries may wait for a content.
+	other := b.siblings.getOther(peer)
+	return b.batchedFollower != nil && peer.follower.appends.deferredBytes < maxBatchedBytes &&
+		!b.sites.isRequired(peer) && other.isAdmitted &&
+		len(other.follower.staging.stages) == 0
+}
+
+// recordProgress drops the proposals for which no request waits at this node any more.
+func (b *batcher) recordProgress() {
 	const smoothing = 16
-	uncommittedCount := len(b.proposals)
-	for len(b.proposals) > 0 && b.proposals[0].index <= b.consensus.commit {
-		latency := min(b.Executor.Now().Sub(b.proposals[0].at), maxHedgeDelay)
-		b.commitLatency += (latency - b.commitLatency) / smoothing
-		b.proposals = b.proposals[1:]
+	if b.deferred.index <= b.consensus.commit {
+		b.endDeferral()
 	}
-	if len(b.proposals) < uncommittedCount && b.cancelHedge != nil {
+	watchedCount := len(b.proposals)
+	b.proposals = slices.DeleteFunc(b.proposals, func(proposal timedProposal) bool {
+		isCommitted := proposal.index <= b.consensus.commit
+		if isCommitted && !proposal.isDeferred {
+			b.commitLatency += (min(b.Executor.Now().Sub(proposal.at), maxHedgeDelay) - b.commitLatency) / smoothing
+		}
+		return isCommitted || proposal.isDeferred && proposal.index <= b.Log.Durable().Index
+	})
+	if len(b.proposals) < watchedCount && b.cancelHedge != nil {
 		b.watchNextProposal()
 	}
 }
@@ -120,26 +167,6 @@ func (n *Node) SendDeferred(nodeIndex int, message clusterwire.Message) {
 	if peer := n.siblings.get(nodeIndex); peer.isAdmitted {
 		peer.outgoing.Add(message)
 	}
-}
-
-// deferEntries reports whether entries, which were just queued for peer, may wait.
-func (b *batcher) deferEntries(peer *sibling, entries []*raftpb.Entry) bool {
-	if b.batchedFollower == nil || peer.outgoing.Size() >= maxBatchedBytes || b.consensus.getTransferee() != nil ||
-		b.sites.isRequired(peer) {
-		return false
-	}
-	other := b.siblings.getOther(peer)
-	// A link can have closed since the last tick, and the other follower's entries may wait for a content.
-	if !peer.isAdmitted || !other.isAdmitted || len(other.follower.staging.stages) > 0 {
-		return false
-	}
-	first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
-	if peer.follower.awaitedIndex >= first {
-		// That follower needs the leader's progress too, whose packet costs more than the wait for a short fsync.
-		isSyncShort := b.consensus.writeLatency <= min(peer.link.RoundTrip(), maxShortSync)
-		return isSyncShort && last > b.Log.Durable().Index && b.scheduleHedge()
-	}
-	return (peer == b.batchedFollower || other.follower.awaitedIndex >= last) && b.scheduleHedge()
 }
 
 // scheduleHedge watches the oldest uncommitted entry, and reports false if it is late already.
@@ -170,8 +197,11 @@ func (b *batcher) watchNextProposal() {
 	}
 }
 
+// flushEntries sends both followers their entries, and asks for their acknowledgements.
 func (b *batcher) flushEntries() {
-	for _, peer := range b.siblings {
-		peer.isFlushDue = peer.isFlushDue || peer.hasBatchedEntries
+	if b.consensus.isLeader() {
+		for _, peer := range b.siblings {
+			peer.follower.demand(b.consensus.getProposedIndex())
+		}
 	}
 }

@@ -24,8 +24,6 @@ type consensus struct {
 	siblings       siblings
 	record         *recordFile
 	onLeaderChange func(isNewTerm bool)
-	// deferEntries reports whether the entries that were just queued for a follower wait for a later flush.
-	deferEntries func(*sibling, []*raftpb.Entry) bool
 
 	// raft is nil until recovery has adopted a term.
 	raft *raft.RawNode
@@ -36,6 +34,10 @@ type consensus struct {
 	termStartIndex uint64
 	appliedTerm    uint64
 	isCaughtUp     bool
+
+	// held are the leader's entries that the library lacks. It proposes no tentative one before askFirstEndTick.
+	held            heldEntries
+	askFirstEndTick uint64
 
 	// unapplied holds the library's batches of committed entries.
 	unapplied []*raftpb.Message
@@ -64,18 +66,12 @@ type followerState struct {
 	heldIndex    uint64
 	sentProgress clusterwire.Progress
 	staging      outgoingStages
-	// isProbeDue lets the next empty append through, which detects lost entries.
-	isProbeDue       bool
-	lastAppend       sentAppend
-	report           clusterwire.DelayReport
-	reportExpiryTick uint64
-}
-
-// sentAppend identifies an append message within one tick.
-type sentAppend struct {
-	previousIndex uint64
-	entryCount    int
-	tick          uint64
+	appends      appendQueue
+	// deferrableIndex is the next value of Progress.DeferrableIndex, and demandedIndex the last entry that the sibling was
+	// sent for a prompt commit.
+	deferrableIndex, demandedIndex uint64
+	report                         clusterwire.DelayReport
+	reportExpiryTick               uint64
 }
 
 func (c *consensus) start() (err error) {
@@ -155,22 +151,25 @@ func (c *consensus) processReady() error {
 			c.role, c.leader = ready.RaftState, ready.Lead
 		}
 		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
+			if message.GetType() == raftpb.MsgStorageAppend {
 				if err := c.appendEntries(message); err != nil {
 					return err
 				}
-			case raftpb.MsgStorageApply:
-				c.unapplied = append(c.unapplied, message)
-			default:
-				c.send(message)
 			}
 		}
 		if c.term != previousTerm || c.leader != previousLeader {
 			if c.isLeader() {
 				c.termStartIndex = c.Log.Last().Index
 			}
-			c.onLeaderChange(c.term != previousTerm)
+			c.held = nil
+			c.onLeaderChange(c.term != previousTerm) // It empties the queues of append messages.
+		}
+		for _, message := range ready.Messages {
+			if message.GetType() == raftpb.MsgStorageApply {
+				c.unapplied = append(c.unapplied, message)
+			} else if message.GetType() != raftpb.MsgStorageAppend {
+				c.send(message)
+			}
 		}
 	}
 	return nil
@@ -186,11 +185,23 @@ func (c *consensus) appendEntries(message *raftpb.Message) error {
 	for _, response := range message.GetResponses() {
 		if response.GetType() == raftpb.MsgStorageAppendResp {
 			c.step(response)
+		} else if count := len(c.queuedResponses); count > 0 && isCovered(c.queuedResponses[count-1], response) {
+			c.queuedResponses[count-1] = response
 		} else {
 			c.queuedResponses = append(c.queuedResponses, response)
 		}
 	}
 	return nil
+}
+
+func isAcknowledgement(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+}
+
+// isCovered reports whether a later response makes an earlier one needless.
+func isCovered(earlier, later *raftpb.Message) bool {
+	return isAcknowledgement(earlier) && isAcknowledgement(later) && earlier.GetTo() == later.GetTo() &&
+		earlier.GetTerm() == later.GetTerm() && earlier.GetIndex() <= later.GetIndex()
 }
 
 func (c *consensus) send(message *raftpb.Message) {
@@ -201,48 +212,16 @@ func (c *consensus) send(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp && bytes.Equal(message.GetContext(), localHeartbeat) {
 		return
 	}
-	if message.GetType() == raftpb.MsgApp && !c.admitAppend(peer, message) {
-		return
+	switch {
+	case message.GetType() == raftpb.MsgApp:
+		if peer.isAdmitted {
+			c.queueAppend(peer, message)
+		}
+	case peer.leader.admitDeferral(message):
+		peer.outgoing.Add(&clusterwire.Raft{Message: message})
+	default:
+		peer.send(&clusterwire.Raft{Message: message})
 	}
-	if staging := &peer.follower.staging; message.GetType() == raftpb.MsgApp && len(staging.stages) > 0 {
-		staging.heldAppends = append(staging.heldAppends, message)
-		peer.sendHeldAppends()
-		return
-	}
-	wasFlushDue := peer.isFlushDue
-	peer.send(&clusterwire.Raft{Message: message})
-	if len(message.GetEntries()) > 0 && c.deferEntries(peer, message.GetEntries()) {
-		peer.isFlushDue = wasFlushDue
-		peer.hasBatchedEntries = true
-	} else if c.isIdleAppend(peer, message) {
-		peer.isFlushDue = wasFlushDue // Entries are rarely lost, so the probe for that waits for the next packet.
-	}
-}
-
-// isIdleAppend reports whether message is an append without entries, to a follower whose log is known to match.
-func (c *consensus) isIdleAppend(peer *sibling, message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
-		c.getProgress(peer).State == tracker.StateReplicate
-}
-
-// admitAppend reports whether an append message tells the follower something new.
-func (c *consensus) admitAppend(peer *sibling, message *raftpb.Message) bool {
-	follower := &peer.follower
-	// Raft announces each commit with an empty message, which is also
-	// answered. The next entry, heartbeat or progress message does it for free.
-	isProbeDue := follower.isProbeDue
-	follower.isProbeDue = false
-	if !isProbeDue && c.isIdleAppend(peer, message) {
-		return false
-	}
-	// Raft repeats a probe, with its entries, for each heartbeat response, and
-	// a link that was stalled delivers many of those at once.
-	sent := sentAppend{message.GetIndex(), len(message.GetEntries()), c.Executor.TickCount()}
-	if sent.entryCount > 0 && sent == follower.lastAppend && c.getProgress(peer).State == tracker.StateProbe {
-		return false
-	}
-	follower.lastAppend = sent
-	return true
 }
 
 func (c *consensus) deliverResponses(responses []*raftpb.Message) {

@@ -247,7 +247,7 @@ func (e *election) findLongestLog(minimumIndex uint64) (longest *sibling) {
 
 func (e *election) startTransfer(successor *sibling, reason string) {
 	e.Logger.Warn("the leader transfers leadership", "to_node", successor.nodeIndex, "reason", reason)
-	successor.isFlushDue = true // It may lack batched entries.
+	successor.follower.demand(e.consensus.getProposedIndex())
 	e.consensus.raft.TransferLeader(successor.getRaftID())
 }
 

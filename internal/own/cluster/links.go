@@ -35,8 +35,6 @@ type connection struct {
 	incoming clusterwire.FrameReader
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
-	// hasBatchedEntries is set if outgoing has entries that the batcher has deferred.
-	hasBatchedEntries bool
 	// hasSentHello is set once this node has sent a hello, and hello is the latest that it has received.
 	hasSentHello bool
 	hello        *clusterwire.Hello
@@ -53,6 +51,7 @@ type connection struct {
 type session struct {
 	isAdmitted bool
 	follower   followerState
+	leader     leaderState
 	staged     incomingStages
 	path       path
 	// silentTicks count from its last message, while it leads or follows this node.
@@ -239,12 +238,15 @@ func (n *Node) endSession(peer *sibling) {
 // Flush sends the queued messages, with one frame per sibling where they fit.
 func (n *Node) Flush() {
 	for _, peer := range n.siblings {
-		if peer.outgoing.Size() == 0 || !peer.isFlushDue {
+		if !peer.isFlushDue && !peer.follower.isAppendDue() {
 			continue
 		}
+		n.consensus.attachAppends(peer)
 		n.progress.attach(peer)
-		peer.isFlushDue, peer.flushedAt = false, n.options.Executor.Now()
-		peer.hasBatchedEntries = false
+		if peer.isFlushDue, peer.leader.deferredIndex = false, 0; peer.outgoing.Size() == 0 {
+			continue
+		}
+		peer.flushedAt = n.options.Executor.Now()
 		if peer.outgoing.Size() >= largeFlushBytes {
 			n.siblings.recordLargeTransfer()
 		}

@@ -13,12 +13,15 @@
 //	election.go    the timers are ours, and a closed link starts an election at once
 //	leader_monitor.go  a leader that is unusually silent is replaced early
 //	validation.go  input is checked, because the library trusts it
-//	consensus.go   entries apply before the local fsync, and redundant appends are not sent
+//	consensus.go   entries apply before the local fsync
+//	appends.go     a follower's append messages are merged, and redundant ones are not sent
+//	tentative.go   a follower checks the references of an entry before the leader stores it
 //	progress.go    a follower commits what it and the leader have both synced
 //	sites.go       with two sites, a commit needs both
 //	barrier.go     linearizable reads do not use ReadIndex
 //	lag.go         a node is ready only while a barrier passes in time
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
+//	deferral.go    a follower's acknowledgement waits for its next packet, if no request needs it
 //	balancing.go   a slow leader yields
 //	staging.go     a large content reaches the followers before its entry
 //	paths.go       the delay of each path between the nodes is measured
@@ -63,11 +66,14 @@ type Application interface {
 	MayApply() bool
 	// Apply applies the next committed entries.
 	Apply(entries []*raftpb.Entry) error
-	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback.
-	ProposeEntries() error
+	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback. It reports whether a
+	// further call may propose more.
+	ProposeEntries() (hasMore bool, _ error)
 	// AdmitStorage reports whether a follower has disk space for an entry that extends its log. leaderTerm and
 	// leaderCommit are those of its message. A leader that has restarted knows no commit beyond what it has applied.
 	AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool
+	// IsBarred reports whether no new entry may reference the blocks of creator.
+	IsBarred(creator block.MemberID) bool
 	// MayLead reports whether the node may campaign.
 	MayLead() bool
 	// GetLoad returns the machine's processing delay, and whether it can do all of a leader's work at once.
@@ -213,7 +219,6 @@ func Open(options Options) (*Node, error) {
 	n.lag = &lagMonitor{executor: options.Executor, barriers: n.barriers, election: n.election, isLagging: true}
 	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election, abdicate: n.abdicate}
-	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.recovery.holdGraph()
@@ -437,8 +442,8 @@ func (n *Node) reportExcludedSiblings() {
 	n.options.Graph.SetExcludedSiblings(mask, processIDs)
 }
 
-func (n *Node) advanceConsensus() error {
-	for round := 0; round == 0 || n.consensus.raft.HasReady(); round++ {
+func (n *Node) advanceConsensus() (err error) {
+	for round, hasMore := 0, true; hasMore || n.consensus.raft.HasReady(); round++ {
 		if err := n.consensus.processReady(); err != nil {
 			return err
 		}
@@ -446,7 +451,7 @@ func (n *Node) advanceConsensus() error {
 			n.options.Executor.Wake()
 			break
 		}
-		if err := n.advanceRound(); err != nil {
+		if hasMore, err = n.advanceRound(); err != nil {
 			return err
 		}
 	}
@@ -457,29 +462,27 @@ func (n *Node) advanceConsensus() error {
 	return nil
 }
 
-func (n *Node) advanceRound() error {
-	if err := n.sites.advance(); err != nil {
-		return err
-	}
-	if err := n.progress.commit(); err != nil {
-		return err
-	}
-	if err := n.consensus.applyCommitted(); err != nil {
-		return err
+// advanceRound reports whether the application may have more to propose.
+func (n *Node) advanceRound() (hasMore bool, err error) {
+	for _, step := range [...]func() error{n.sites.advance, n.progress.commit, n.consensus.applyCommitted} {
+		if err := step(); err != nil {
+			return false, err
+		}
 	}
 	n.lag.advance()
 	if err := n.barriers.advance(); err != nil {
-		return err
+		return false, err
 	}
-	n.batcher.recordCommit()
-	if err := n.options.Application.ProposeEntries(); err != nil {
-		return err
+	n.batcher.recordProgress()
+	if hasMore, err = n.options.Application.ProposeEntries(); err != nil {
+		return false, err
 	}
+	n.consensus.offerHeldEntries()
 	if write := n.consensus.beginWrite(); write != nil {
 		n.Flush() // The siblings' fsyncs should not wait for this one to start.
 		n.consensus.runWrite(write)
 	}
-	return nil
+	return hasMore, nil
 }
 
 func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
@@ -545,6 +548,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	switch message := message.(type) {
 	case *clusterwire.Raft:
 		return n.handleRaftMessage(peer, message.Message)
+	case *clusterwire.AppendRefusal:
+		return n.election.handleAppendRefusal(peer, message)
 	case *clusterwire.Progress:
 		n.progress.handle(peer, message)
 	case *clusterwire.BarrierQuery:
@@ -621,11 +626,13 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 		n.election.recordLeaderContact(peer)
 		n.balancer.sendReport(peer)
 	case raftpb.MsgHeartbeatResp:
-		peer.follower.isProbeDue = true
+		peer.follower.appends.isProbeDue = true
+		n.consensus.probeHeldEntries(peer)
 		n.election.recordFollowerContact()
 	case raftpb.MsgAppResp:
 		n.election.recordFollowerContact()
-		return n.sites.admitResponse(peer, message), nil
+		err := n.consensus.releaseHeldEntries(message)
+		return n.sites.admitResponse(peer, message), err
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return n.election.admitVoteRequest(message), nil
 	case raftpb.MsgPreVoteResp:
@@ -669,7 +676,7 @@ func (n *Node) handleLeaderChange(isNewTerm bool) {
 		n.options.Logger.Info("the own chain has a leader", "leader_node", n.LeaderIndex(), "term", n.Term())
 	}
 	for _, peer := range n.siblings {
-		peer.follower = followerState{}
+		peer.follower, peer.leader = followerState{}, leaderState{}
 		if n.consensus.isLeader() { // A follower repeats its proposals once it has applied the term's first entry.
 			peer.follower.awaitedIndex = n.consensus.termStartIndex
 		}

@@ -1,6 +1,12 @@
 package cluster
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/block"
+)
 
 const (
 	// FullEntryBytes is the size from which an entry is not worth filling further.
@@ -31,7 +37,7 @@ type EntrySize struct {
 // AdmitEntry reports whether the leader should propose an entry now. If not,
 // Application.ProposeEntries runs again when it may.
 func (n *Node) AdmitEntry(size EntrySize) bool {
-	uncommittedCount := n.options.Log.Last().Index - n.consensus.commit
+	uncommittedCount := n.consensus.getProposedIndex() - n.consensus.commit
 	if n.options.Log.UnsyncedBytes() > maxUnsyncedBytes || n.consensus.getTransferee() != nil {
 		return false
 	}
@@ -44,7 +50,7 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 	if uncommittedCount >= maxUncommittedEntries {
 		return false
 	}
-	isOverlapping := size.RequestCount > 1 || uncommittedCount > 0
+	isOverlapping := size.RequestCount > 1 || len(n.batcher.proposals) > 0
 	delay, _ := n.options.Application.GetLoad()
 	if fast := n.batcher.getFastFollower(); fast != nil {
 		delay = max(delay, fast.follower.report.ProcessingDelay)
@@ -65,16 +71,39 @@ func computeSpacing(delay time.Duration) time.Duration {
 	return time.Duration(float64(delay) * min(delay.Seconds()/BusyDelay.Seconds(), 1))
 }
 
-// Propose appends an entry to the leader's log, and reports false if Raft has dropped it. stageID is the result of
-// StageContent for the entry's whole content, or 0.
-func (n *Node) Propose(data []byte, stageID uint64) bool {
-	if n.consensus.raft.Propose(data) != nil {
-		return false
+// Proposal is a new entry.
+type Proposal struct {
+	Data []byte
+	// StageID is the result of StageContent for the entry's whole content, or 0.
+	StageID uint64
+	// ReferencedCreators must not be barred at the first follower that stores the entry. See PrefersTentativeEntry.
+	ReferencedCreators []block.MemberID
+	// Deadline is when the leader needs the commit. The zero value is at once.
+	Deadline time.Time
+}
+
+// PrefersTentativeEntry is batcher.prefersTentativeEntry.
+func (n *Node) PrefersTentativeEntry() bool { return n.batcher.prefersTentativeEntry() }
+
+// GetProposed returns the leader's last entry, and the size of the entries that are not yet in its log.
+func (n *Node) GetProposed() (index uint64, heldBytes int) {
+	return n.consensus.getProposedIndex(), n.consensus.held.countBytes()
+}
+
+// Propose adds an entry at the leader, and reports false if Raft has dropped it.
+func (n *Node) Propose(proposal Proposal) (isProposed bool, _ error) {
+	c := n.consensus
+	index := c.getProposedIndex() + 1
+	if len(proposal.ReferencedCreators)+len(c.held) > 0 {
+		entry := &raftpb.Entry{Term: new(c.term), Index: &index, Data: proposal.Data}
+		c.held = append(c.held, heldEntry{entry, proposal.ReferencedCreators})
+	} else if c.raft.Propose(proposal.Data) != nil {
+		return false, nil
 	}
-	index := n.options.Log.Last().Index + 1
-	n.batcher.recordProposal(index)
-	n.siblings.bindStage(stageID, index)
-	return true
+	n.siblings.bindStage(proposal.StageID, index)
+	err := c.processReady()
+	n.batcher.recordProposal(index, &proposal)
+	return true, err
 }
 
 // pacer spaces the rounds of a node. A round costs the same packets and fsyncs whatever it carries, so the busier the

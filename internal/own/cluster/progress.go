@@ -56,7 +56,8 @@ func (p *progressExchange) send() {
 		isCommitDue := needed > sent.CommitIndex &&
 			(needed > sent.DurableIndex || needed > p.consensus.getProgress(peer).Match)
 		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
-		if (isCommitDue || isDurableDue) && max(durable, commit) >= peer.follower.firstAwaitedIndex {
+		isDemandDue := peer.follower.deferrableIndex == 0 && sent.DeferrableIndex > commit
+		if isDemandDue || (isCommitDue || isDurableDue) && max(durable, commit) >= peer.follower.firstAwaitedIndex {
 			peer.send(p.announce(peer))
 		}
 	}
@@ -64,8 +65,7 @@ func (p *progressExchange) send() {
 
 // attach adds new progress to a packet that leaves for peer anyway.
 func (p *progressExchange) attach(peer *sibling) {
-	sent := peer.follower.sentProgress
-	if p.consensus.isLeader() && (p.getDurableIndex(peer) > sent.DurableIndex || p.consensus.commit > sent.CommitIndex) {
+	if p.consensus.isLeader() && p.describe(peer) != peer.follower.sentProgress {
 		peer.send(p.announce(peer))
 	}
 }
@@ -75,17 +75,25 @@ func (p *progressExchange) getDurableIndex(peer *sibling) uint64 {
 	return p.sites.limit(peer, p.Log.Durable().Index)
 }
 
+func (p *progressExchange) describe(peer *sibling) clusterwire.Progress {
+	return clusterwire.Progress{
+		Term: p.consensus.term, DurableIndex: p.getDurableIndex(peer), CommitIndex: p.consensus.commit,
+		DeferrableIndex: peer.follower.deferrableIndex,
+	}
+}
+
 // announce returns the current progress, and records that peer gets it.
 func (p *progressExchange) announce(peer *sibling) *clusterwire.Progress {
-	durable, sent := p.getDurableIndex(peer), &peer.follower.sentProgress
-	*sent = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: p.consensus.commit}
-	p.announcedIndex = max(p.announcedIndex, durable)
+	sent := &peer.follower.sentProgress
+	*sent = p.describe(peer)
+	p.announcedIndex = max(p.announcedIndex, sent.DurableIndex)
 	return sent
 }
 
 func (p *progressExchange) handle(peer *sibling, message *clusterwire.Progress) {
-	if p.consensus.leader == peer.getRaftID() {
-		p.received = *message
+	if p.consensus.leader == peer.getRaftID() && message.Term == p.consensus.term {
+		p.received, peer.leader.deferrableIndex = *message, message.DeferrableIndex
+		peer.isFlushDue = peer.isFlushDue || peer.leader.deferredIndex > message.DeferrableIndex
 	}
 }
 

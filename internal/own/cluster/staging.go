@@ -29,11 +29,7 @@ type stage struct {
 }
 
 // outgoingStages is the leader's record of what one follower gets in its term.
-type outgoingStages struct {
-	stages []stage
-	// heldAppends wait, in order, until the follower has the contents of the first.
-	heldAppends []*raftpb.Message
-}
+type outgoingStages struct{ stages []stage }
 
 // incomingStages are the contents, by ID, that a follower holds for the leader of its term.
 type incomingStages struct {
@@ -145,33 +141,29 @@ func (n *Node) DiscardStaged(id uint64) {
 	}
 }
 
-// sendHeldAppends sends the append messages up to the first with a content that is still under way.
-func (peer *sibling) sendHeldAppends() {
-	staging := &peer.follower.staging
-	isUnderWay := func(entry *raftpb.Entry) bool {
-		position := staging.findEntry(entry)
-		return position >= 0 && !staging.stages[position].isReceived
-	}
-	for len(staging.heldAppends) > 0 && !slices.ContainsFunc(staging.heldAppends[0].GetEntries(), isUnderWay) {
-		peer.send(staging.removeContents(staging.heldAppends[0]))
-		staging.heldAppends = slices.Delete(staging.heldAppends, 0, 1)
-	}
+// isAwaited reports whether the content of an entry of message is still under way.
+func (o *outgoingStages) isAwaited(message *raftpb.Message) bool {
+	return slices.ContainsFunc(o.stages, func(sent stage) bool {
+		return !sent.isReceived && message.GetIndex() < sent.entryIndex && sent.entryIndex <= getLastIndex(message)
+	})
 }
 
-// removeContents replaces the staged contents of message by their IDs. If Raft sends an entry again, it is whole.
-func (o *outgoingStages) removeContents(message *raftpb.Message) clusterwire.Message {
-	staged := &clusterwire.StagedAppend{Raft: clusterwire.Raft{Message: message}}
-	message.Entries = slices.Clone(message.GetEntries())
+// removeContents cuts the staged contents off the entries of message, and returns StagedAppend.ContentIDs. If Raft sends
+// an entry again, it is whole.
+func (o *outgoingStages) removeContents(message *raftpb.Message) (ids []uint64) {
 	for i, entry := range message.GetEntries() {
-		var id uint64
-		if position := o.findEntry(entry); position >= 0 {
-			data := entry.GetData()[:len(entry.GetData())-o.stages[position].byteCount]
-			message.Entries[i], id = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: data}, o.stages[position].id
-			o.stages = slices.Delete(o.stages, position, position+1)
+		position := o.findEntry(entry)
+		if position < 0 {
+			continue
 		}
-		staged.ContentIDs = append(staged.ContentIDs, id)
+		if ids == nil {
+			ids = make([]uint64, len(message.GetEntries()))
+		}
+		data := entry.GetData()[:len(entry.GetData())-o.stages[position].byteCount]
+		message.Entries[i], ids[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: data}, o.stages[position].id
+		o.stages = slices.Delete(o.stages, position, position+1)
 	}
-	return staged
+	return ids
 }
 
 // handleStagedContent answers whatever the node's state, since the leader holds back its entries until then.
@@ -204,14 +196,13 @@ func (s *incomingStages) take(id uint64) []byte {
 func (peer *sibling) handleStagingReceipt(receipt *clusterwire.StagingReceipt) {
 	if position := peer.follower.staging.find(receipt.ID); position >= 0 {
 		peer.follower.staging.stages[position].isReceived = true
-		peer.sendHeldAppends()
 	}
 }
 
 // handleStagedAppend treats a message as lost if this node has ignored or dropped one of its contents.
 func (n *Node) handleStagedAppend(peer *sibling, message *clusterwire.StagedAppend) error {
 	entries := message.Message.GetEntries()
-	if len(entries) != len(message.ContentIDs) {
+	if len(message.ContentIDs) > 0 && len(entries) != len(message.ContentIDs) {
 		return fmt.Errorf("%w: %d entries have %d content IDs", ErrInvalidMessage, len(entries), len(message.ContentIDs))
 	}
 	isComplete := true
@@ -222,7 +213,7 @@ func (n *Node) handleStagedAppend(peer *sibling, message *clusterwire.StagedAppe
 			entries[i].Data = bytes.Join([][]byte{entries[i].GetData(), content}, nil)
 		}
 	}
-	if !isComplete || !n.IsParticipating() || n.record.excludes(peer) {
+	if !isComplete || !n.IsParticipating() || n.record.excludes(peer) || n.consensus.refuseIfBarred(peer, message) {
 		return nil
 	}
 	return n.handleRaftMessage(peer, message.Message)

@@ -26,8 +26,8 @@ func (c *consensus) validateMessage(peer *sibling, message *raftpb.Message) erro
 	case raftpb.MsgAppResp:
 		// Only a leader's log never shrinks.
 		isCurrent := c.isLeader() && message.GetTerm() == c.term
-		if isCurrent && message.GetIndex() > c.Log.Last().Index {
-			return fmt.Errorf("index %d is beyond the last entry %d", message.GetIndex(), c.Log.Last().Index)
+		if isCurrent && message.GetIndex() > c.getProposedIndex() {
+			return fmt.Errorf("index %d is beyond the last entry %d", message.GetIndex(), c.getProposedIndex())
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		if len(message.GetContext()) > 0 {

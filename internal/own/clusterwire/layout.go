@@ -58,7 +58,7 @@ var prototypes = []Message{
 	&Finalization{},
 	&DerivedState{},
 	&StagedContent{}, &StagingReceipt{}, &StagedAppend{},
-	&ProposalRefusal{},
+	&ProposalRefusal{}, &AppendRefusal{},
 	&PathProbe{},
 }
 
@@ -214,7 +214,10 @@ func (m *StagingReceipt) code(c *binenc.Codec) { codeCounters(c, &m.ID) }
 func (m *StagedAppend) code(c *binenc.Codec) {
 	m.Raft.code(c)
 	binenc.CodeList(c, &m.ContentIDs, MaxMessageBytes, c.CodeInteger)
+	binenc.CodeList(c, &m.ReferencedCreators, maxPeerCount, func(id *block.MemberID) { c.CodeArray(id[:]) })
 }
+
+func (m *AppendRefusal) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.Index) }
 
 func (m *Proposal) code(c *binenc.Codec) {
 	codeCounters(c, &m.Term)
@@ -229,7 +232,12 @@ func (m *ProposalRefusal) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Serial)
 }
 
-func (m *Progress) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.DurableIndex, &m.CommitIndex) }
+func (m *Progress) code(c *binenc.Codec) {
+	codeCounters(c, &m.Term, &m.DurableIndex, &m.CommitIndex)
+	if c.Version >= protocol.V5 {
+		codeCounters(c, &m.DeferrableIndex)
+	}
+}
 
 func (m *AppliedState) code(c *binenc.Codec) {
 	codeCounters(c, &m.Index)

@@ -70,7 +70,8 @@ func areEqual(first, second Message) bool {
 	firstStaged, isFirstStaged := first.(*StagedAppend)
 	if secondStaged, isSecondStaged := second.(*StagedAppend); isFirstStaged && isSecondStaged {
 		return areEqual(&firstStaged.Raft, &secondStaged.Raft) &&
-			slices.Equal(firstStaged.ContentIDs, secondStaged.ContentIDs)
+			slices.Equal(firstStaged.ContentIDs, secondStaged.ContentIDs) &&
+			slices.Equal(firstStaged.ReferencedCreators, secondStaged.ReferencedCreators)
 	}
 	firstRaft, isFirstRaft := first.(*Raft)
 	secondRaft, isSecondRaft := second.(*Raft)

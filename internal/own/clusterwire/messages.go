@@ -149,11 +149,17 @@ type StagedContent struct {
 // StagingReceipt reports that the StagedContent with ID has arrived.
 type StagingReceipt struct{ ID uint64 }
 
-// StagedAppend is an append message with the ID of the StagedContent that each entry lacks, or 0 for a whole entry.
+// StagedAppend is an append message that the follower must complete or check.
 type StagedAppend struct {
 	Raft
+	// ContentIDs is empty, or has the ID of the StagedContent that each entry lacks, or 0 for a whole entry.
 	ContentIDs []uint64
+	// ReferencedCreators are those of the tentative entries. A follower that has barred one answers with an AppendRefusal.
+	ReferencedCreators []block.MemberID
 }
+
+// AppendRefusal states that the sender has dropped the StagedAppend of Term whose last entry has Index.
+type AppendRefusal struct{ Term, Index uint64 }
 
 // Proposal asks the leader of Term to append a request of the sender.
 type Proposal struct {
@@ -168,7 +174,11 @@ type Proposal struct {
 type ProposalRefusal struct{ Origin, Serial uint64 }
 
 // Progress tells a follower how far the log is durable and committed at the leader of Term.
-type Progress struct{ Term, DurableIndex, CommitIndex uint64 }
+type Progress struct {
+	Term, DurableIndex, CommitIndex uint64
+	// DeferrableIndex exists from protocol.V5. An acknowledgement up to it may wait for the follower's next packet.
+	DeferrableIndex uint64
+}
 
 // AppliedState reports the last block that the sender has derived from the entries up to Index.
 type AppliedState struct {

@@ -125,7 +125,9 @@ func (a *agreement) advance() error {
 	case a.node.IsLeader():
 		return a.advanceLeader()
 	default:
-		a.sendStateIfNew(leaderIndex, isWaiting)
+		if isWaiting || !a.knowsDerivedStates(leaderIndex) {
+			a.sendStateIfNew(leaderIndex, isWaiting)
+		}
 		return a.sendDerivedStates(leaderIndex)
 	}
 }
@@ -188,7 +190,7 @@ func (a *agreement) tick() {
 	for _, nodeIndex := range a.node.SiblingIndexes() {
 		if isDisputed || isLate {
 			a.sendState(nodeIndex, true)
-		} else if a.node.IsLeader() {
+		} else if a.node.IsLeader() || a.node.LeaderIndex() == nodeIndex {
 			a.sendStateIfNew(nodeIndex, false)
 		}
 	}

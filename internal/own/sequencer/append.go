@@ -262,18 +262,18 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	}
 	askSiblings := func() error {
 		return a.checkReferences(batch.operation, references, func(errs map[block.ID]error) error {
-			a.proposeRecords(batch, errs, nil)
+			a.proposeRecords(batch, errs, standingCheck{})
 			return nil
 		})
 	}
-	creators, err := a.listCreatorsForLeader(references)
+	creators, err := a.listCreatorsForSibling(references)
 	if err != nil {
 		return err
 	}
 	if len(creators) == 0 {
 		return askSiblings()
 	}
-	a.proposeRecords(batch, nil, &standingCheck{creators: creators, onRefused: askSiblings})
+	a.proposeRecords(batch, nil, standingCheck{creators: creators, onRefused: askSiblings})
 	return nil
 }
 
@@ -310,7 +310,7 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 	})
 }
 
-func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error, standing *standingCheck) {
+func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error, standing standingCheck) {
 	batch.operation.passage.Enter(stagetrace.AppendCommit)
 	var proposal ownchain.Proposal
 	var proposed []int

@@ -45,11 +45,12 @@ func (a application) recordOutcome(outcome ownchain.Outcome) {
 	a.proposer.recordOutcome(outcome)
 }
 
-func (a application) ProposeEntries() error {
+func (a application) ProposeEntries() (hasMore bool, _ error) {
 	a.proposer.submit()
-	a.proposer.proposeEntry()
-	return nil
+	return a.proposer.proposeEntry()
 }
+
+func (a application) IsBarred(creator block.MemberID) bool { return a.graph.IsBarred(creator) }
 
 func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
 	return a.space.admitEntry(entry, leaderTerm, leaderCommit)

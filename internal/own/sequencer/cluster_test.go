@@ -47,6 +47,7 @@ type cluster struct {
 	signedHashes map[uint64]block.Hash
 	// published is what the peers hold of the own chain.
 	published         []*block.HashedRange
+	publishedAt       time.Duration
 	arePeersReachable bool
 	hasNoPeers        bool
 	// emptyPeer reports no own block.
@@ -344,7 +345,7 @@ func (n *node) Publish(signed block.Range) {
 		c.Fatalf("published range from %d is invalid: %v", signed.First, err)
 	}
 	if !n.isGateClosed && c.arePeersReachable && signed.First <= c.getPublishedSequence()+1 {
-		c.published = append(c.published, hashed)
+		c.published, c.publishedAt = append(c.published, hashed), c.clock.Elapsed()
 	}
 }
 

@@ -23,7 +23,9 @@ type clusterNode interface {
 
 	AdmitEntry(size cluster.EntrySize) bool
 	AdmitForwarding(isOverlapping bool) bool
-	Propose(data []byte, stageID uint64) bool
+	Propose(proposal cluster.Proposal) (isProposed bool, _ error)
+	GetProposed() (index uint64, heldBytes int)
+	PrefersTentativeEntry() bool
 	StageContent(parts [][]byte) (id uint64)
 	IsStaged(id uint64) bool
 	DiscardStaged(id uint64)
@@ -53,6 +55,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.proposer.admitProposal = s.space.admitProposal
 	s.proposer.maySign = s.confirmer.MayExtendChain
 	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
+	s.proposer.getPublicationTime = s.publisher.trigger.GetEarliestRun
 	s.proposer.hasSigningKey = keys.hasNextSigner
 	s.rotator.checkUnsignedBlocks = s.publisher.checkUnsignedBlocks
 	s.proposer.completeProposal = s.tips.completeFirstBlock

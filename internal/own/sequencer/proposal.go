@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -31,6 +32,8 @@ type proposer struct {
 	admitProposal func(proposal *ownchain.Proposal, queuedBytes int64) bool
 	// isRotationUnpublished reports that the last applied block is a rotation which the block store lacks.
 	isRotationUnpublished func() bool
+	// getPublicationTime returns when the leader next publishes, if it then has new blocks.
+	getPublicationTime func() time.Time
 	// completeProposal returns the first proposal of an entry with what only the leader knows.
 	completeProposal func(*ownchain.Proposal) *ownchain.Proposal
 
@@ -55,8 +58,8 @@ type pendingProposal struct {
 	term      uint64
 	// isAdoption lets a leader commit its own proposal while it is unconfirmed.
 	isAdoption bool
-	// standing, unless it is nil, must pass at the leader.
-	standing *standingCheck
+	// standing, if it has creators, must pass at a sibling.
+	standing standingCheck
 	// order is Batch.Order.
 	order    uint64
 	outcomes []ownchain.Outcome
@@ -73,6 +76,8 @@ type queuedProposal struct {
 	isAdoption  bool
 	// order, unless it is 0, is equal for the proposals that must not pass each other.
 	order uint64
+	// creators are those of the standingCheck of a request at the leader.
+	creators []block.MemberID
 	// stageID is the ID of the content once its transfer has started, or 0.
 	stageID uint64
 	// credential is that of a rotation, or nil.
@@ -137,6 +142,7 @@ func (p *proposer) submit() {
 		if p.node.IsLeader() {
 			p.enqueue(queuedProposal{
 				Proposal: new(pending.Proposal), originIndex: p.selfIndex, isAdoption: pending.isAdoption, order: pending.order,
+				creators: pending.standing.creators,
 			})
 		} else {
 			p.forward(pending)
@@ -148,7 +154,7 @@ func (p *proposer) submit() {
 
 func (p *proposer) forward(pending *pendingProposal) {
 	message := &clusterwire.Proposal{Term: pending.term, Data: ownchain.EncodeEntry(&pending.Proposal)}
-	if pending.standing != nil {
+	if len(pending.standing.creators) > 0 {
 		if !p.canLeaderCheckStanding() {
 			return // The link is down, or the leader has restarted and so lost its term.
 		}
@@ -163,7 +169,7 @@ func (p *proposer) forward(pending *pendingProposal) {
 }
 
 func (p *proposer) enqueue(queued queuedProposal) {
-	if !p.admitProposal(queued.Proposal, p.queuedBytes) {
+	if _, heldBytes := p.node.GetProposed(); !p.admitProposal(queued.Proposal, p.queuedBytes+int64(heldBytes)) {
 		return
 	}
 	queued.size, queued.tick, queued.credential = queued.Size(), p.executor.TickCount(), findRotation(queued.Proposal)
@@ -215,7 +221,8 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 		return fmt.Errorf("%w: proposal: %w", cluster.ErrInvalidMessage, err)
 	}
 	if proposal.Serial <= p.lastSerials[proposal.Origin] {
-		p.node.AnnounceEntry(nodeIndex, p.chain.Log().Last().Index)
+		lastIndex, _ := p.node.GetProposed()
+		p.node.AnnounceEntry(nodeIndex, lastIndex)
 		return nil
 	}
 	if p.lastSerials == nil {
@@ -230,33 +237,42 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 	return nil
 }
 
-// proposeEntry appends the front of the leader's queue to the log as one entry.
-func (p *proposer) proposeEntry() {
+// proposeEntry appends the front of the leader's queue to the log as one entry, and reports whether more is left.
+func (p *proposer) proposeEntry() (hasMore bool, _ error) {
 	p.advanceStaging()
 	// Until a leader has applied its log, it cannot tell whether that ends in a rotation. With an empty chain, it would
 	// also complete a later block with the credential of block 1, whose key may be retired by then.
 	if len(p.queue) == 0 || p.node.AppliedTerm() != p.node.Term() {
-		return
+		return false, nil
 	}
 	selected, size := p.selectProposals()
 	if len(selected) == 0 || !p.node.AdmitEntry(size) {
-		return
+		return false, nil
 	}
+	lastIndex, _ := p.node.GetProposed()
+	entry := cluster.Proposal{StageID: selected[0].stageID, Deadline: p.getPublicationTime()}
 	batch := make([]*ownchain.Proposal, len(selected))
 	for i, queued := range selected {
-		batch[i] = queued.Proposal
+		batch[i], entry.ReferencedCreators = queued.Proposal, append(entry.ReferencedCreators, queued.creators...)
 		if queued.originIndex != p.selfIndex {
-			p.node.AnnounceEntry(queued.originIndex, p.chain.Log().Last().Index+1)
+			p.node.AnnounceEntry(queued.originIndex, lastIndex+1)
+		}
+		// Of a follower's record, the leader needs only the block.
+		if queued.originIndex == p.selfIndex || !hasContent(queued.Proposal) {
+			entry.Deadline = time.Time{}
 		}
 	}
 	if selected[0].isRotation() {
-		p.rotationIndex = p.chain.Log().Last().Index + 1
+		p.rotationIndex = lastIndex + 1
 	}
 	batch[0] = p.completeProposal(batch[0])
-	if p.node.Propose(ownchain.EncodeEntry(batch...), selected[0].stageID) {
-		clear(selected)
-		p.dropQueued(func(queued queuedProposal) bool { return queued.Proposal == nil })
+	entry.Data = ownchain.EncodeEntry(batch...)
+	if isProposed, err := p.node.Propose(entry); !isProposed || err != nil {
+		return false, err
 	}
+	clear(selected)
+	p.dropQueued(func(queued queuedProposal) bool { return queued.Proposal == nil })
+	return len(p.queue) > 0, nil
 }
 
 func (p *proposer) dropQueued(isDropped func(queuedProposal) bool) {

@@ -6,6 +6,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // electedNode leads term 2, and counts the entries that are proposed to it.
@@ -18,9 +19,10 @@ type electedNode struct {
 func (n *electedNode) Term() uint64                      { return 2 }
 func (n *electedNode) AppliedTerm() uint64               { return n.appliedTerm }
 func (n *electedNode) AdmitEntry(cluster.EntrySize) bool { return true }
-func (n *electedNode) Propose([]byte, uint64) bool {
+func (n *electedNode) GetProposed() (uint64, int)        { return 0, 0 }
+func (n *electedNode) Propose(cluster.Proposal) (bool, error) {
 	n.entryCount++
-	return true
+	return true, nil
 }
 
 // A leader that completed a proposal earlier would add the credential of block 1 to a later block.
@@ -32,6 +34,7 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.MaySign}
 	p.admitProposal = func(*ownchain.Proposal, int64) bool { return true }
 	p.isRotationUnpublished = func() bool { return false }
+	p.getPublicationTime = f.executor.Now
 	p.hasSigningKey = func() bool { return true }
 	p.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
 		completedHeads = append(completedHeads, f.chain.Head().Sequence)
@@ -41,10 +44,10 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 	proposal := &ownchain.Proposal{Items: [][]byte{item.Encode()}}
 	p.enqueue(queuedProposal{Proposal: proposal, originIndex: f.options.Self.NodeIndex})
 
-	p.proposeEntry()
+	testnetwork.Must(p.proposeEntry())
 	f.commitRecords(3)
 	node.appliedTerm = node.Term()
-	p.proposeEntry()
+	testnetwork.Must(p.proposeEntry())
 
 	if node.entryCount != 1 || len(completedHeads) != 1 || completedHeads[0] != 3 {
 		t.Fatalf("%d entries were completed at the heads %v, expected one at head 3", node.entryCount, completedHeads)

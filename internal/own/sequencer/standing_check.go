@@ -9,19 +9,19 @@ import (
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
-// standingCheck saves a follower the round trip of pointerChecker. If pushes have confirmed each referenced block, all
-// that a sibling must still state is that it has not barred their creators. The leader does that by accepting the
-// proposal. See journal/append-path.md.
+// standingCheck saves the round trip of pointerChecker. If pushes have confirmed each referenced block, all that a
+// sibling must still state is that it has not barred their creators. The leader does that by accepting a follower's
+// proposal, and a follower by accepting the leader's tentative entry. See journal/tentative-entries.md.
 type standingCheck struct {
 	creators []block.MemberID
-	// onRefused takes the proposal's place if the leader has barred a creator, or cannot be asked.
+	// onRefused takes the proposal's place if the leader has barred a creator, or no sibling can be asked.
 	onRefused func() error
 }
 
-// listCreatorsForLeader returns the creators of the foreign blocks among ids, if only their standing is in question and
-// the leader can check it.
-func (a *appender) listCreatorsForLeader(ids []block.ID) (creators []block.MemberID, _ error) {
-	if len(ids) > clusterwire.MaxReferencedCreators || !a.proposer.canLeaderCheckStanding() {
+// listCreatorsForSibling returns the creators of the foreign blocks among ids, if only their standing is in question and
+// a sibling can check it with the proposal.
+func (a *appender) listCreatorsForSibling(ids []block.ID) (creators []block.MemberID, _ error) {
+	if len(ids) == 0 || len(ids) > clusterwire.MaxReferencedCreators || !a.proposer.canSiblingCheckStanding() {
 		return nil, nil
 	}
 	for _, id := range ids {
@@ -53,15 +53,19 @@ func (p *pointerChecker) lacksOnlyStanding(id block.ID) bool {
 	return !p.isBarredReference(query, 0) && !p.isInFlood(query, 0) && p.isDecided(query, 0)
 }
 
+func (p *proposer) canSiblingCheckStanding() bool {
+	return p.canLeaderCheckStanding() || p.node.PrefersTentativeEntry()
+}
+
 func (p *proposer) canLeaderCheckStanding() bool {
 	leaderIndex := p.node.LeaderIndex()
 	return leaderIndex != cluster.NoNode && leaderIndex != p.selfIndex && p.node.GetLinkVersion(leaderIndex) >= protocol.V5
 }
 
-// withdrawUncheckable returns the unsent proposals whose standingCheck the current leader cannot make to their batches.
+// withdrawUncheckable returns the unsent proposals whose standingCheck no sibling can make to their batches.
 func (p *proposer) withdrawUncheckable() {
 	p.unsent = slices.DeleteFunc(p.unsent, func(pending *pendingProposal) bool {
-		isWithdrawn := pending.standing != nil && !p.canLeaderCheckStanding()
+		isWithdrawn := len(pending.standing.creators) > 0 && !p.canSiblingCheckStanding()
 		if isWithdrawn {
 			p.executor.Post(pending.standing.onRefused)
 		}
@@ -71,7 +75,7 @@ func (p *proposer) withdrawUncheckable() {
 
 func (p *proposer) handleRefusal(refusal *clusterwire.ProposalRefusal) error {
 	position := slices.IndexFunc(p.sent, func(pending *pendingProposal) bool {
-		return pending.standing != nil && pending.Origin == refusal.Origin && pending.Serial == refusal.Serial
+		return len(pending.standing.creators) > 0 && pending.Origin == refusal.Origin && pending.Serial == refusal.Serial
 	})
 	if position < 0 {
 		return nil

@@ -22,15 +22,71 @@ func (c *cluster) pushForeignBlock() (newRequest func() sequencer.AppendRequest)
 	}
 }
 
-func TestReferenceAtAFollowerAddsNoRoundTrip(t *testing.T) {
+func TestReferenceAddsNoRoundTrip(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startSites()
 	newRequest := c.pushForeignBlock()
-	_, follower, _ := c.getRoles()
-	start := c.clock.Elapsed()
-	c.checkError(follower.tryAppend(newRequest()).Err, nil)
-	if elapsed := c.clock.Elapsed() - start; elapsed >= 2*siteRoundTrip {
-		t.Errorf("the append took %v, expected one round trip of %v", elapsed, siteRoundTrip)
+	for _, each := range c.nodes {
+		start := c.clock.Elapsed()
+		c.checkError(each.tryAppend(newRequest()).Err, nil)
+		if elapsed := c.clock.Elapsed() - start; elapsed >= 2*siteRoundTrip {
+			t.Errorf("the append at node %s took %v, expected one round trip of %v", each.peer, elapsed, siteRoundTrip)
+		}
+	}
+}
+
+// A client may have seen the bar at the two followers, so no fault may let the leader's entry commit.
+func TestFollowersBarStopsTheLeadersReferenceAndNoOtherRecord(t *testing.T) {
+	for name, injectFault := range map[string]func(c *cluster, leader *node){
+		"no fault": func(*cluster, *node) {},
+		"restart": func(_ *cluster, leader *node) {
+			leader.powerOff()
+			leader.start()
+		},
+		"partition": func(c *cluster, leader *node) {
+			c.isolate(leader)
+			c.clock.Schedule(200*time.Millisecond, c.links.Heal)
+		},
+	} {
+		for delay := time.Duration(0); delay <= siteRoundTrip; delay += siteSyncTime {
+			c := newCluster(t, uint64(delay))
+			c.startSites()
+			newRequest := c.pushForeignBlock()
+			leader, follower, _ := c.getRoles()
+			head := leader.Status().Head
+			c.barredMember, c.unbarringNodes = c.pushedIDs[0].Creator, []*node{leader}
+			refused := leader.startAppend(newRequest())
+			c.clock.RunFor(time.Millisecond)
+			unrelated := follower.startAppend(c.newRequest())
+			c.clock.RunFor(delay)
+			injectFault(c, leader)
+			c.checkError(c.waitForResults(refused)[0].Err, sequencer.ErrUnavailable)
+			c.checkError(c.waitForResults(unrelated)[0].Err, nil)
+			c.waitUntilReady()
+			if last := leader.tryAppend(c.newRequest()).ID; last.Sequence != head.Sequence+2 {
+				t.Errorf("with %s after %v, the next block is %s, expected sequence %d", name, delay, last, head.Sequence+2)
+			}
+		}
+	}
+}
+
+func TestOneFollowersBarRefusesNoReferenceAndCausesAtMostOneElection(t *testing.T) {
+	for followerIndex := range 2 {
+		c := newCluster(t, 1)
+		c.startSites()
+		newRequest := c.pushForeignBlock()
+		leader, first, second := c.getRoles()
+		before := leader.Status()
+		c.barredMember, c.unbarringNodes = c.pushedIDs[0].Creator, []*node{leader, []*node{first, second}[followerIndex]}
+		const appendCount = 20
+		for range appendCount {
+			c.checkError(leader.tryAppend(newRequest()).Err, nil)
+		}
+		after := leader.Status()
+		if after.Counters.LeaderChanges > before.Counters.LeaderChanges+1 ||
+			after.Head.Sequence != before.Head.Sequence+appendCount {
+			t.Errorf("term %d and head %s have become %d and %s", before.Term, before.Head, after.Term, after.Head)
+		}
 	}
 }
 
@@ -78,5 +134,21 @@ func TestFollowerThatBecomesTheLeaderAsksASiblingAboutItsReference(t *testing.T)
 			leader.kill()
 			c.checkError(c.waitForResults(results)[0].Err, sequencer.ErrUnavailable)
 		}
+	}
+}
+
+func TestReferenceAtTheLeaderOutlastsATransferThatFails(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startSites()
+	newRequest := c.pushForeignBlock()
+	leader, first, second := c.getRoles()
+	for _, follower := range []*node{first, second} {
+		follower.Resign(func() {}) // It ignores the request to campaign.
+	}
+	term, results := leader.Status().Term, leader.startAppend(newRequest())
+	c.clock.RunFor(time.Millisecond)
+	leader.Resign(func() {})
+	if c.checkError(c.waitForResults(results)[0].Err, nil); leader.Status().Term != term {
+		t.Errorf("term is %d, expected %d", leader.Status().Term, term)
 	}
 }
