@@ -34,7 +34,7 @@ const (
 	Traversal
 	// ReadStream is a stream of responses.
 	ReadStream
-	// AppendStream is a stream of pipelined requests and their receipts.
+	// AppendStream is a stream of pipelined requests and their receipts or results.
 	AppendStream
 	// Anonymous is a unary call that needs no token. It gets little memory and time.
 	Anonymous
@@ -135,24 +135,24 @@ func NewController(maxConnections int) *Controller {
 // Serve passes a call to handler, or refuses it without reading its request.
 // The handler gets the Call from the request's context.
 func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class Class, handler http.Handler) {
-	call, request := newCall(c, w, request, class)
+	call, request := newHTTPCall(c, w, request, class)
 	if err := c.addCall(call); err != nil {
 		call.refuse(request, err)
 		return
 	}
-	defer c.endCall(call)
+	defer c.endCall(call, call.endResponse)
 	call.yieldToInput(request)
 	handler.ServeHTTP(&call.writer, request)
 }
 
-func (c *Controller) endCall(call *Call) {
+func (c *Controller) endCall(call *Call, endResponse func()) {
 	if call.detachedHandler == nil {
 		defer c.removeCall(call)
 		call.releaseMemory()
-		call.endResponse()
+		endResponse()
 		return
 	}
-	call.endResponse()
+	endResponse()
 	go func() {
 		<-call.detachedHandler
 		call.releaseMemory()
@@ -271,7 +271,7 @@ func (c *Controller) Close() {
 	c.mutex.Lock()
 	c.isClosed = true
 	for call := range c.calls {
-		call.interrupt(ErrClosing)
+		call.Interrupt(ErrClosing)
 	}
 	c.mutex.Unlock()
 	c.ended.Wait()
