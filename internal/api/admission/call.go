@@ -310,7 +310,7 @@ func (s *limitedStream) Send(message any) (err error) {
 		}
 		defer granted.Release()
 	}
-	if call.class == ReadStream || responseBytes > SmallCallBytes {
+	if responseBytes > SmallCallBytes || call.class == ReadStream && !call.controller.promptSends.Allow() {
 		if err := call.yield(s.ctx); err != nil {
 			return err
 		}

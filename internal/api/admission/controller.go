@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -78,8 +79,10 @@ type Controller struct {
 
 	// Streams have their own queue, so that a backlog of other reads does not delay a watch.
 	reads, streams, decisions *readQueue
-	slots                     [sourceCount]*semaphore.Weighted
-	waitBytes                 *semaphore.Weighted
+	// promptSends counts the small responses of streams that skip that queue, which a busy node's writes would fill.
+	promptSends *rate.Limiter
+	slots       [sourceCount]*semaphore.Weighted
+	waitBytes   *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
 	// such call has its own, and they would otherwise fill the port.
 	maxOccupiedConnections int
@@ -118,6 +121,7 @@ func NewController(maxConnections int) *Controller {
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
 		streams:                newReadQueue(),
+		promptSends:            rate.NewLimiter(promptSendsPerSecond, promptSendBurst),
 		decisions:              newReadQueue(),
 		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
