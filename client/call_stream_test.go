@@ -48,7 +48,10 @@ func (n streamingNode) StreamCalls(_ context.Context, stream lacev1.LaceServiceS
 // proposeUntilStreamed returns the error of the first proposal that has taken the stream.
 func proposeUntilStreamed(t *testing.T, answer func() (*lacev1.ItemError, error)) error {
 	var streamedCount atomic.Int64
-	cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler { return streamingNode{n, answer, &streamedCount} })
+	cluster := startCluster(
+		t,
+		func(n *fakeNode) lacev1.LaceServiceHandler { return streamingNode{n, answer, &streamedCount} },
+	)
 	client := cluster.newClient(t, Options{FailoverTimeout: lacev1.MaxWait})
 	for range 100_000 {
 		if _, err := client.Propose(t.Context(), &lacev1.AppendRequest{}); streamedCount.Load() > 0 {
@@ -68,7 +71,10 @@ func TestStreamedCallKeepsTheErrorOfAnErasedKey(t *testing.T) {
 	err := proposeUntilStreamed(t, func() (*lacev1.ItemError, error) {
 		return &lacev1.ItemError{Code: "already_exists", Message: "erased", ErasedId: "block"}, nil
 	})
-	if erased, _ := errors.AsType[*lacev1.ErasedKeyError](err); connect.CodeOf(err) != connect.CodeAlreadyExists || erased == nil {
+	if erased, _ := errors.AsType[*lacev1.ErasedKeyError](
+		err,
+	); connect.CodeOf(err) != connect.CodeAlreadyExists ||
+		erased == nil {
 		t.Errorf("the error is %v, expected already_exists with an ErasedKeyError", err)
 	}
 }

@@ -106,7 +106,12 @@ func newCall(ctx context.Context, controller *Controller, class Class, remoteAdd
 }
 
 // newHTTPCall returns a call, and the request that its handler gets.
-func newHTTPCall(controller *Controller, w http.ResponseWriter, request *http.Request, class Class) (*Call, *http.Request) {
+func newHTTPCall(
+	controller *Controller,
+	w http.ResponseWriter,
+	request *http.Request,
+	class Class,
+) (*Call, *http.Request) {
 	c, ctx := newCall(request.Context(), controller, class, request.RemoteAddr)
 	c.input, _ = ctx.Value(inputQueueKey{}).(*InputQueue)
 	if request.ProtoMajor == 2 && !class.IsAnonymous() {

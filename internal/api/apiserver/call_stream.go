@@ -106,7 +106,11 @@ func (c *callStream) startCall(ctx context.Context, call *lacev1.Call) error {
 	if !lacev1.IsStreamable(procedure) {
 		return newInvalidArgument("procedure is %.80q, which StreamCalls does not accept", procedure)
 	}
-	if err := lacev1.CheckLimit("size of a call's request", len(call.GetRequest()), lacev1.MaxStreamedCallBytes); err != nil {
+	if err := lacev1.CheckLimit(
+		"size of a call's request",
+		len(call.GetRequest()),
+		lacev1.MaxStreamedCallBytes,
+	); err != nil {
 		return err
 	}
 	// A caller without the right must not take a slot.
@@ -126,7 +130,12 @@ func (c *callStream) startCall(ctx context.Context, call *lacev1.Call) error {
 	c.handlers.Go(func() {
 		defer nested.End()
 		result := &lacev1.CallResult{Id: id}
-		if err := c.dispatcher.Call(nested.GetContext(), procedure, &connect.CallInfo{PeerAddr: c.peerAddress}, nested); err != nil {
+		if err := c.dispatcher.Call(
+			nested.GetContext(),
+			procedure,
+			&connect.CallInfo{PeerAddr: c.peerAddress},
+			nested,
+		); err != nil {
 			result.Error = describeCallError(c.translateError(err))
 		} else {
 			result.Response = nested.GetResponse()

@@ -26,7 +26,10 @@ func (f *fixture) openCallStream(api lacev1.LaceServiceClient) lacev1.LaceServic
 	return stream
 }
 
-func (f *fixture) receiveResults(stream lacev1.LaceServiceStreamCallsClientStream, count int) map[uint64]*lacev1.CallResult {
+func (f *fixture) receiveResults(
+	stream lacev1.LaceServiceStreamCallsClientStream,
+	count int,
+) map[uint64]*lacev1.CallResult {
 	results := map[uint64]*lacev1.CallResult{}
 	for len(results) < count {
 		for _, result := range testnetwork.Must(stream.Receive()).GetResults() {
@@ -67,7 +70,11 @@ func TestEachStreamedCallHasItsOwnRightAndOutcome(t *testing.T) {
 	}
 
 	f.check(stream.Send(&lacev1.StreamCallsRequest{Calls: []*lacev1.Call{newBlockCall(1, held, 0)}}))
-	f.expectCode("a call with the ID of another", f.receiveResults(stream, 1)[1].GetError().Err(), connect.CodeInvalidArgument)
+	f.expectCode(
+		"a call with the ID of another",
+		f.receiveResults(stream, 1)[1].GetError().Err(),
+		connect.CodeInvalidArgument,
+	)
 	f.check(stream.Send(&lacev1.StreamCallsRequest{CancelledIds: []uint64{1, 2}}))
 	f.check(stream.CloseSend())
 	f.expectCode("the cancelled wait", f.receiveResults(stream, 1)[1].GetError().Err(), connect.CodeCanceled)
