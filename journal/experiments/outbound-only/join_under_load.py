@@ -24,7 +24,8 @@ DEGREE, APPEND_RATE, LIMIT_SECONDS = 2, 150, 10
 ROSTER_FLAGS = "--genesis genesis.json --amendment amendments"
 NAT_RULES = """table ip nat {
   chain forward { type filter hook forward priority 0; ip daddr 10.1.0.0/16 ct state != established drop; }
-  chain postrouting { type nat hook postrouting priority 100; ip saddr 10.1.0.0/16 ip daddr 10.0.0.0/16 masquerade random; }
+  chain postrouting { type nat hook postrouting priority 100;
+    ip saddr 10.1.0.0/16 ip daddr 10.0.0.0/16 masquerade random; }
 }"""
 ENVIRONMENT = {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}", "LACE_PROFILE": "profile.toml"}
 processes: list[subprocess.Popen[bytes]] = []
@@ -55,7 +56,9 @@ class Member:
         # For each node, the times and heads of its frontiers.
         self.frontiers: list[list[tuple[float, dict[str, int]]]] = [[], [], []]
         (self.directory / "amendments").mkdir(parents=True)
-        run_script(f"ip link add name {name} type bridge; ip address add {subnet}.1/24 dev {name}; ip link set {name} up")
+        run_script(
+            f"ip link add name {name} type bridge; ip address add {subnet}.1/24 dev {name}; ip link set {name} up"
+        )
         for index, host in enumerate(self.hosts):
             holder = start_process("unshare --net sleep 3600", self.directory, "holder.log").pid
             while os.readlink(f"/proc/{holder}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -66,7 +69,8 @@ class Member:
                 nsenter -n -t {holder} sh -ec 'ip link set lo up; ip link set eth0 up
                     ip address add {host}/24 dev eth0; ip route add default via {subnet}.1'""")
         self.run(f"""lace key generate root.key
-            lace member join-file --name {name} --role bank --root-key root.key {self.format_endpoints()} -o ../{name}.join.json""")
+            lace member join-file --name {name} --role bank --root-key root.key \
+                {self.format_endpoints()} -o ../{name}.join.json""")
 
     def run(self, script: str) -> str:
         return run_script(script, self.directory)
@@ -92,7 +96,8 @@ api = {{ listen = ":7401", certificate = "api.crt", key = "api.key", tokens = "t
             (umask 077; lace token create administrator --rights all --file tokens.toml > administrator.token)""")
         for index, host in enumerate(self.hosts):
             self.run(f"""lace key generate node{index}/mesh.key
-                lace certificate issue node{index}/mesh.key.pub {ROSTER_FLAGS} --root-key root.key --node-index {index} -o node{index}/mesh.crt
+                lace certificate issue node{index}/mesh.key.pub {ROSTER_FLAGS} --root-key root.key \
+                    --node-index {index} -o node{index}/mesh.crt
                 lace api-certificate {host} --authority api-ca --output node{index}/api
                 cp -R genesis.json amendments signing tokens.toml node{index}/""")
             self.write_configuration(index)
@@ -111,6 +116,7 @@ api = {{ listen = ":7401", certificate = "api.crt", key = "api.key", tokens = "t
     def stop(self, stop_signal: int, *indexes: int) -> None:
         if not indexes and self.load:
             self.load.kill()
+            self.load = None
         stopped = [self.nodes.pop(index) for index in indexes or range(3)]
         for node in stopped:
             node.send_signal(stop_signal)
@@ -181,6 +187,8 @@ def check_phase(name: str, starts_after: bool = False) -> Iterator[None]:
     if delay > LIMIT_SECONDS:
         failures.append(name)
     for member in members:
+        if member.load and member.load.poll() is not None:
+            failures.append(f"{name}: the load of {member.name} has ended")
         for status in read_status(member):
             linked = {link["member_name"] for link in status["links"]} - {member.name}
             if linked != {peer.name for peer in list_peers(member)}:
@@ -192,13 +200,17 @@ def check_phase(name: str, starts_after: bool = False) -> Iterator[None]:
 def submit_update(submitter: Member, path: str) -> None:
     shown = submitter.run(f"lace --json amendment show {path} {ROSTER_FLAGS} --degree {DEGREE}")
     links = json.loads(shown)["links"]
-    expected_links.difference_update(frozenset((link["dialer_name"], link["acceptor_name"])) for link in links["closed"])
+    expected_links.difference_update(
+        frozenset((link["dialer_name"], link["acceptor_name"])) for link in links["closed"]
+    )
     expected_links.update(frozenset((link["dialer_name"], link["acceptor_name"])) for link in links["opened"])
     submitter.run(f"lace amendment submit {path}; rm {path}")
 
 
 def pass_amendment(submitter: Member, proposal: str) -> None:
-    submitter.run(f"lace amendment export amendments; lace amendment propose {proposal} --genesis genesis.json -o ../update.json")
+    submitter.run(
+        f"lace amendment export amendments; lace amendment propose {proposal} --genesis genesis.json -o ../update.json"
+    )
     for governor in founders:
         governor.run(f"cp {submitter.directory}/amendments/* amendments/ || true")
         with contextlib.suppress(RuntimeError):  # A revoked founder no longer governs.
@@ -219,7 +231,8 @@ def admit(name: str, subnet: str) -> Member:
 def move_endpoints(member: Member) -> None:
     member.port += 100
     member.run(f"""lace amendment export amendments
-        lace member update-endpoints {ROSTER_FLAGS} --root-key root.key {member.format_endpoints()} -o ../update.json""")
+        lace member update-endpoints {ROSTER_FLAGS} --root-key root.key \
+            {member.format_endpoints()} -o ../update.json""")
     submit_update(member, "../update.json")
     for index in range(3):
         member.write_configuration(index)
@@ -273,7 +286,6 @@ def run_phases() -> None:
         for peer in list_peers(outbound):
             move_endpoints(peer)
         outbound.start()
-    print(outbound.run("lace status"))
 
 
 shutil.rmtree(WORK_DIRECTORY, ignore_errors=True)
