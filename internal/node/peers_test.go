@@ -168,7 +168,7 @@ func TestCheckRequiresAnAddressBetweenOutboundOnlyMembers(t *testing.T) {
 	} {
 		setup := &Setup{
 			Self: network.Peer{Member: test.self.ID}, MeshCertificate: &certificate, APICertificate: &certificate,
-			mesh: &config.Mesh{Peers: []config.Peer{test.peer}},
+			mesh: &config.Mesh{Peers: []config.Peer{test.peer}}, graph: &config.Graph{},
 		}
 		if err := setup.Check(n.Roster); (err != nil) != test.isErrorExpected {
 			t.Errorf("%s with the peer %+v has error %v, expected one: %t", test.self.Name, test.peer, err, test.isErrorExpected)
