@@ -33,7 +33,9 @@ failures: list[str] = []
 
 
 def run_script(script: str, directory: Path = WORK_DIRECTORY) -> str:
-    result = subprocess.run(["bash", "-ec", script], cwd=directory, env=ENVIRONMENT, capture_output=True, text=True)
+    result = subprocess.run(
+        ["bash", "-ec", script], cwd=directory, env=ENVIRONMENT, capture_output=True, text=True, check=False
+    )
     if result.returncode != 0:
         raise RuntimeError(f"{script}\n{result.stdout}{result.stderr}")
     return result.stdout
