@@ -24,12 +24,11 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x12lacev1/calls.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xf8\x12\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xaa\x12\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
-	"\fStreamAppend\x12\x1c.lace.v1.StreamAppendRequest\x1a\x1d.lace.v1.StreamAppendResponse(\x010\x01\x12L\n" +
-	"\vStreamCalls\x12\x1b.lace.v1.StreamCallsRequest\x1a\x1c.lace.v1.StreamCallsResponse(\x010\x01\x12E\n" +
+	"\fStreamAppend\x12\x1c.lace.v1.StreamAppendRequest\x1a\x1d.lace.v1.StreamAppendResponse(\x010\x01\x12E\n" +
 	"\n" +
 	"GetContent\x12\x1a.lace.v1.GetContentRequest\x1a\x1b.lace.v1.GetContentResponse\x126\n" +
 	"\x05Erase\x12\x15.lace.v1.EraseRequest\x1a\x16.lace.v1.EraseResponse\x12N\n" +
@@ -65,135 +64,131 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*AppendRequest)(nil),            // 0: lace.v1.AppendRequest
 	(*BatchAppendRequest)(nil),       // 1: lace.v1.BatchAppendRequest
 	(*StreamAppendRequest)(nil),      // 2: lace.v1.StreamAppendRequest
-	(*StreamCallsRequest)(nil),       // 3: lace.v1.StreamCallsRequest
-	(*GetContentRequest)(nil),        // 4: lace.v1.GetContentRequest
-	(*EraseRequest)(nil),             // 5: lace.v1.EraseRequest
-	(*CountErasableRequest)(nil),     // 6: lace.v1.CountErasableRequest
-	(*GetBlockRequest)(nil),          // 7: lace.v1.GetBlockRequest
-	(*ListBlocksRequest)(nil),        // 8: lace.v1.ListBlocksRequest
-	(*WatchBlocksRequest)(nil),       // 9: lace.v1.WatchBlocksRequest
-	(*GetFrontierRequest)(nil),       // 10: lace.v1.GetFrontierRequest
-	(*WatchFrontierRequest)(nil),     // 11: lace.v1.WatchFrontierRequest
-	(*GetWitnessesRequest)(nil),      // 12: lace.v1.GetWitnessesRequest
-	(*DiscloseRequest)(nil),          // 13: lace.v1.DiscloseRequest
-	(*CheckDisclosureRequest)(nil),   // 14: lace.v1.CheckDisclosureRequest
-	(*RecordProposalRequest)(nil),    // 15: lace.v1.RecordProposalRequest
-	(*ImportDecisionRequest)(nil),    // 16: lace.v1.ImportDecisionRequest
-	(*GetDecisionRequest)(nil),       // 17: lace.v1.GetDecisionRequest
-	(*ListDecisionsRequest)(nil),     // 18: lace.v1.ListDecisionsRequest
-	(*WatchDecisionsRequest)(nil),    // 19: lace.v1.WatchDecisionsRequest
-	(*RecordVerdictRequest)(nil),     // 20: lace.v1.RecordVerdictRequest
-	(*ListVerdictsRequest)(nil),      // 21: lace.v1.ListVerdictsRequest
-	(*ExportRequest)(nil),            // 22: lace.v1.ExportRequest
-	(*GetStatusRequest)(nil),         // 23: lace.v1.GetStatusRequest
-	(*GetRosterRequest)(nil),         // 24: lace.v1.GetRosterRequest
-	(*ListEvidenceRequest)(nil),      // 25: lace.v1.ListEvidenceRequest
-	(*SubmitUpdateRequest)(nil),      // 26: lace.v1.SubmitUpdateRequest
-	(*ListAccessLogRequest)(nil),     // 27: lace.v1.ListAccessLogRequest
-	(*OverrideRecoveryRequest)(nil),  // 28: lace.v1.OverrideRecoveryRequest
-	(*ReloadRequest)(nil),            // 29: lace.v1.ReloadRequest
-	(*RotateSigningKeyRequest)(nil),  // 30: lace.v1.RotateSigningKeyRequest
-	(*FinalizeUpgradeRequest)(nil),   // 31: lace.v1.FinalizeUpgradeRequest
-	(*AppendResponse)(nil),           // 32: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 33: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 34: lace.v1.StreamAppendResponse
-	(*StreamCallsResponse)(nil),      // 35: lace.v1.StreamCallsResponse
-	(*GetContentResponse)(nil),       // 36: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 37: lace.v1.EraseResponse
-	(*CountErasableResponse)(nil),    // 38: lace.v1.CountErasableResponse
-	(*GetBlockResponse)(nil),         // 39: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 40: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 41: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 42: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 43: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 44: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 45: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 46: lace.v1.CheckDisclosureResponse
-	(*RecordProposalResponse)(nil),   // 47: lace.v1.RecordProposalResponse
-	(*ImportDecisionResponse)(nil),   // 48: lace.v1.ImportDecisionResponse
-	(*GetDecisionResponse)(nil),      // 49: lace.v1.GetDecisionResponse
-	(*ListDecisionsResponse)(nil),    // 50: lace.v1.ListDecisionsResponse
-	(*WatchDecisionsResponse)(nil),   // 51: lace.v1.WatchDecisionsResponse
-	(*RecordVerdictResponse)(nil),    // 52: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 53: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 54: lace.v1.ExportResponse
-	(*GetStatusResponse)(nil),        // 55: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 56: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 57: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 58: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 59: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 60: lace.v1.OverrideRecoveryResponse
-	(*ReloadResponse)(nil),           // 61: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 62: lace.v1.RotateSigningKeyResponse
-	(*FinalizeUpgradeResponse)(nil),  // 63: lace.v1.FinalizeUpgradeResponse
+	(*GetContentRequest)(nil),        // 3: lace.v1.GetContentRequest
+	(*EraseRequest)(nil),             // 4: lace.v1.EraseRequest
+	(*CountErasableRequest)(nil),     // 5: lace.v1.CountErasableRequest
+	(*GetBlockRequest)(nil),          // 6: lace.v1.GetBlockRequest
+	(*ListBlocksRequest)(nil),        // 7: lace.v1.ListBlocksRequest
+	(*WatchBlocksRequest)(nil),       // 8: lace.v1.WatchBlocksRequest
+	(*GetFrontierRequest)(nil),       // 9: lace.v1.GetFrontierRequest
+	(*WatchFrontierRequest)(nil),     // 10: lace.v1.WatchFrontierRequest
+	(*GetWitnessesRequest)(nil),      // 11: lace.v1.GetWitnessesRequest
+	(*DiscloseRequest)(nil),          // 12: lace.v1.DiscloseRequest
+	(*CheckDisclosureRequest)(nil),   // 13: lace.v1.CheckDisclosureRequest
+	(*RecordProposalRequest)(nil),    // 14: lace.v1.RecordProposalRequest
+	(*ImportDecisionRequest)(nil),    // 15: lace.v1.ImportDecisionRequest
+	(*GetDecisionRequest)(nil),       // 16: lace.v1.GetDecisionRequest
+	(*ListDecisionsRequest)(nil),     // 17: lace.v1.ListDecisionsRequest
+	(*WatchDecisionsRequest)(nil),    // 18: lace.v1.WatchDecisionsRequest
+	(*RecordVerdictRequest)(nil),     // 19: lace.v1.RecordVerdictRequest
+	(*ListVerdictsRequest)(nil),      // 20: lace.v1.ListVerdictsRequest
+	(*ExportRequest)(nil),            // 21: lace.v1.ExportRequest
+	(*GetStatusRequest)(nil),         // 22: lace.v1.GetStatusRequest
+	(*GetRosterRequest)(nil),         // 23: lace.v1.GetRosterRequest
+	(*ListEvidenceRequest)(nil),      // 24: lace.v1.ListEvidenceRequest
+	(*SubmitUpdateRequest)(nil),      // 25: lace.v1.SubmitUpdateRequest
+	(*ListAccessLogRequest)(nil),     // 26: lace.v1.ListAccessLogRequest
+	(*OverrideRecoveryRequest)(nil),  // 27: lace.v1.OverrideRecoveryRequest
+	(*ReloadRequest)(nil),            // 28: lace.v1.ReloadRequest
+	(*RotateSigningKeyRequest)(nil),  // 29: lace.v1.RotateSigningKeyRequest
+	(*FinalizeUpgradeRequest)(nil),   // 30: lace.v1.FinalizeUpgradeRequest
+	(*AppendResponse)(nil),           // 31: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 32: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 33: lace.v1.StreamAppendResponse
+	(*GetContentResponse)(nil),       // 34: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 35: lace.v1.EraseResponse
+	(*CountErasableResponse)(nil),    // 36: lace.v1.CountErasableResponse
+	(*GetBlockResponse)(nil),         // 37: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 38: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 39: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 40: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 41: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 42: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 43: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 44: lace.v1.CheckDisclosureResponse
+	(*RecordProposalResponse)(nil),   // 45: lace.v1.RecordProposalResponse
+	(*ImportDecisionResponse)(nil),   // 46: lace.v1.ImportDecisionResponse
+	(*GetDecisionResponse)(nil),      // 47: lace.v1.GetDecisionResponse
+	(*ListDecisionsResponse)(nil),    // 48: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsResponse)(nil),   // 49: lace.v1.WatchDecisionsResponse
+	(*RecordVerdictResponse)(nil),    // 50: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 51: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 52: lace.v1.ExportResponse
+	(*GetStatusResponse)(nil),        // 53: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 54: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 55: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 56: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 57: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 58: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 59: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 60: lace.v1.RotateSigningKeyResponse
+	(*FinalizeUpgradeResponse)(nil),  // 61: lace.v1.FinalizeUpgradeResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
 	1,  // 1: lace.v1.LaceService.BatchAppend:input_type -> lace.v1.BatchAppendRequest
 	2,  // 2: lace.v1.LaceService.StreamAppend:input_type -> lace.v1.StreamAppendRequest
-	3,  // 3: lace.v1.LaceService.StreamCalls:input_type -> lace.v1.StreamCallsRequest
-	4,  // 4: lace.v1.LaceService.GetContent:input_type -> lace.v1.GetContentRequest
-	5,  // 5: lace.v1.LaceService.Erase:input_type -> lace.v1.EraseRequest
-	6,  // 6: lace.v1.LaceService.CountErasable:input_type -> lace.v1.CountErasableRequest
-	7,  // 7: lace.v1.LaceService.GetBlock:input_type -> lace.v1.GetBlockRequest
-	8,  // 8: lace.v1.LaceService.ListBlocks:input_type -> lace.v1.ListBlocksRequest
-	9,  // 9: lace.v1.LaceService.WatchBlocks:input_type -> lace.v1.WatchBlocksRequest
-	10, // 10: lace.v1.LaceService.GetFrontier:input_type -> lace.v1.GetFrontierRequest
-	11, // 11: lace.v1.LaceService.WatchFrontier:input_type -> lace.v1.WatchFrontierRequest
-	12, // 12: lace.v1.LaceService.GetWitnesses:input_type -> lace.v1.GetWitnessesRequest
-	13, // 13: lace.v1.LaceService.Disclose:input_type -> lace.v1.DiscloseRequest
-	14, // 14: lace.v1.LaceService.CheckDisclosure:input_type -> lace.v1.CheckDisclosureRequest
-	15, // 15: lace.v1.LaceService.RecordProposal:input_type -> lace.v1.RecordProposalRequest
-	16, // 16: lace.v1.LaceService.ImportDecision:input_type -> lace.v1.ImportDecisionRequest
-	17, // 17: lace.v1.LaceService.GetDecision:input_type -> lace.v1.GetDecisionRequest
-	18, // 18: lace.v1.LaceService.ListDecisions:input_type -> lace.v1.ListDecisionsRequest
-	19, // 19: lace.v1.LaceService.WatchDecisions:input_type -> lace.v1.WatchDecisionsRequest
-	20, // 20: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
-	21, // 21: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
-	22, // 22: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
-	23, // 23: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
-	24, // 24: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
-	25, // 25: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
-	26, // 26: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
-	27, // 27: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
-	28, // 28: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
-	29, // 29: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
-	30, // 30: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	31, // 31: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
-	32, // 32: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	33, // 33: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	34, // 34: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	35, // 35: lace.v1.LaceService.StreamCalls:output_type -> lace.v1.StreamCallsResponse
-	36, // 36: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	37, // 37: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	38, // 38: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
-	39, // 39: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	40, // 40: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	41, // 41: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	42, // 42: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	43, // 43: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	44, // 44: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	45, // 45: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	46, // 46: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	47, // 47: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
-	48, // 48: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
-	49, // 49: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
-	50, // 50: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
-	51, // 51: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
-	52, // 52: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	53, // 53: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	54, // 54: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	55, // 55: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	56, // 56: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	57, // 57: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	58, // 58: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	59, // 59: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	60, // 60: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	61, // 61: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	62, // 62: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	63, // 63: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	3,  // 3: lace.v1.LaceService.GetContent:input_type -> lace.v1.GetContentRequest
+	4,  // 4: lace.v1.LaceService.Erase:input_type -> lace.v1.EraseRequest
+	5,  // 5: lace.v1.LaceService.CountErasable:input_type -> lace.v1.CountErasableRequest
+	6,  // 6: lace.v1.LaceService.GetBlock:input_type -> lace.v1.GetBlockRequest
+	7,  // 7: lace.v1.LaceService.ListBlocks:input_type -> lace.v1.ListBlocksRequest
+	8,  // 8: lace.v1.LaceService.WatchBlocks:input_type -> lace.v1.WatchBlocksRequest
+	9,  // 9: lace.v1.LaceService.GetFrontier:input_type -> lace.v1.GetFrontierRequest
+	10, // 10: lace.v1.LaceService.WatchFrontier:input_type -> lace.v1.WatchFrontierRequest
+	11, // 11: lace.v1.LaceService.GetWitnesses:input_type -> lace.v1.GetWitnessesRequest
+	12, // 12: lace.v1.LaceService.Disclose:input_type -> lace.v1.DiscloseRequest
+	13, // 13: lace.v1.LaceService.CheckDisclosure:input_type -> lace.v1.CheckDisclosureRequest
+	14, // 14: lace.v1.LaceService.RecordProposal:input_type -> lace.v1.RecordProposalRequest
+	15, // 15: lace.v1.LaceService.ImportDecision:input_type -> lace.v1.ImportDecisionRequest
+	16, // 16: lace.v1.LaceService.GetDecision:input_type -> lace.v1.GetDecisionRequest
+	17, // 17: lace.v1.LaceService.ListDecisions:input_type -> lace.v1.ListDecisionsRequest
+	18, // 18: lace.v1.LaceService.WatchDecisions:input_type -> lace.v1.WatchDecisionsRequest
+	19, // 19: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
+	20, // 20: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
+	21, // 21: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
+	22, // 22: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
+	23, // 23: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
+	24, // 24: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
+	25, // 25: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
+	26, // 26: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
+	27, // 27: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
+	28, // 28: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
+	29, // 29: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
+	30, // 30: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
+	31, // 31: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	32, // 32: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	33, // 33: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	34, // 34: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	35, // 35: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	36, // 36: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
+	37, // 37: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	38, // 38: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	39, // 39: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	40, // 40: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	41, // 41: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	42, // 42: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	43, // 43: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	44, // 44: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	45, // 45: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
+	46, // 46: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
+	47, // 47: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
+	48, // 48: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
+	49, // 49: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
+	50, // 50: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	51, // 51: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	52, // 52: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	53, // 53: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	54, // 54: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	55, // 55: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	56, // 56: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	57, // 57: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	58, // 58: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	59, // 59: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	60, // 60: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	61, // 61: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
+	31, // [31:62] is the sub-list for method output_type
+	0,  // [0:31] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -206,7 +201,6 @@ func file_lacev1_service_proto_init() {
 	}
 	file_lacev1_admin_proto_init()
 	file_lacev1_blocks_proto_init()
-	file_lacev1_calls_proto_init()
 	file_lacev1_decisions_proto_init()
 	file_lacev1_records_proto_init()
 	file_lacev1_status_proto_init()

@@ -52,8 +52,7 @@ type Log struct {
 	segmentBytes int64
 	index        *index
 	// stalledCount counts the operations that continue after their timeout.
-	stalledCount  atomic.Int64
-	writes, syncs sharedOperation
+	stalledCount atomic.Int64
 
 	// listMutex keeps a listing from missing both names of a segment that is being compressed.
 	listMutex sync.Mutex
@@ -80,7 +79,6 @@ type Log struct {
 // Open opens the log, and creates its directories if necessary.
 func Open(options Options) (*Log, error) {
 	l := &Log{options: options, segmentBytes: defaultSegmentBytes}
-	l.writes.run, l.syncs.run = l.appendLines, func([]byte) error { return l.syncLines() }
 	if err := l.openLastSegment(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
@@ -126,10 +124,10 @@ func (l *Log) Append(entry Entry) error {
 	if err != nil {
 		return fmt.Errorf("encode access log entry: %w", err)
 	}
-	return l.runUnlessStalled(&l.writes, line)
+	return l.runUnlessStalled(func() error { return l.appendLine(line) })
 }
 
-func (l *Log) appendLines(lines []byte) error {
+func (l *Log) appendLine(line []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !l.isClosed && (l.syncError != nil || l.isSegmentFull() || l.checkTruncation() != nil) {
@@ -144,19 +142,19 @@ func (l *Log) appendLines(lines []byte) error {
 		return fmt.Errorf("write access log: %w", fs.ErrClosed)
 	}
 	// The next line overwrites all that a failed write leaves.
-	lines = padLine(lines, l.leftoverBytes)
-	if _, err := l.file.WriteAt(lines, l.end.Offset); err != nil {
+	line = padLine(line, l.leftoverBytes)
+	if _, err := l.file.WriteAt(line, l.end.Offset); err != nil {
 		// The count of an os.File omits a partial write.
-		l.leftoverBytes = len(lines)
+		l.leftoverBytes = len(line)
 		if info, err := l.file.Stat(); err == nil {
 			l.leftoverBytes = int(info.Size() - l.end.Offset)
 		}
 		return fmt.Errorf("write access log: %w", err)
 	}
 	l.leftoverBytes = 0
-	l.end.Offset += int64(len(lines))
+	l.end.Offset += int64(len(line))
 	l.isEndedEarly = l.end.Offset >= shortSegmentBytes && l.isShortOfSpace()
-	l.unsynced = append(l.unsynced, lines...)
+	l.unsynced = append(l.unsynced, line...)
 	l.scheduleSync()
 	return nil
 }
@@ -177,7 +175,7 @@ func (l *Log) scheduleSync() {
 		l.syncTimer = nil
 		hadFailed := l.syncError != nil
 		l.mutex.Unlock()
-		if err := l.runWithTimeout(&l.syncs, nil); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
+		if err := l.runWithTimeout(l.syncLines); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
 			l.options.Logger.Error("calls that need the access log fail until its disk recovers", "error", err)
 		}
 	})
@@ -185,7 +183,7 @@ func (l *Log) scheduleSync() {
 
 // Sync makes the appended entries durable, and starts a new segment if the last is full.
 // Concurrent calls share one fsync.
-func (l *Log) Sync() error { return l.runUnlessStalled(&l.syncs, nil) }
+func (l *Log) Sync() error { return l.runUnlessStalled(l.syncLines) }
 
 func (l *Log) syncLines() error {
 	required := l.getEnd()

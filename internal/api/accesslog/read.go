@@ -69,8 +69,7 @@ type Query struct {
 // the damaged lines, and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
 	var end Position
-	readEnd := &sharedOperation{run: func([]byte) error { end = l.getEnd(); return nil }}
-	if err := l.runUnlessStalled(readEnd, nil); err != nil {
+	if err := l.runUnlessStalled(func() error { end = l.getEnd(); return nil }); err != nil {
 		return nil, err
 	}
 	segments, err := l.listSegments()

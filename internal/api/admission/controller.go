@@ -15,7 +15,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -35,7 +34,7 @@ const (
 	Traversal
 	// ReadStream is a stream of responses.
 	ReadStream
-	// AppendStream is a stream of pipelined requests and their receipts or results.
+	// AppendStream is a stream of pipelined requests and their receipts.
 	AppendStream
 	// Anonymous is a unary call that needs no token. It gets little memory and time.
 	Anonymous
@@ -79,10 +78,8 @@ type Controller struct {
 
 	// Streams have their own queue, so that a backlog of other reads does not delay a watch.
 	reads, streams, decisions *readQueue
-	// promptSends counts the small responses of streams that skip that queue, which a busy node's writes would fill.
-	promptSends *rate.Limiter
-	slots       [sourceCount]*semaphore.Weighted
-	waitBytes   *semaphore.Weighted
+	slots                     [sourceCount]*semaphore.Weighted
+	waitBytes                 *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
 	// such call has its own, and they would otherwise fill the port.
 	maxOccupiedConnections int
@@ -121,7 +118,6 @@ func NewController(maxConnections int) *Controller {
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
 		streams:                newReadQueue(),
-		promptSends:            rate.NewLimiter(promptSendsPerSecond, promptSendBurst),
 		decisions:              newReadQueue(),
 		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
@@ -139,24 +135,24 @@ func NewController(maxConnections int) *Controller {
 // Serve passes a call to handler, or refuses it without reading its request.
 // The handler gets the Call from the request's context.
 func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class Class, handler http.Handler) {
-	call, request := newHTTPCall(c, w, request, class)
+	call, request := newCall(c, w, request, class)
 	if err := c.addCall(call); err != nil {
 		call.refuse(request, err)
 		return
 	}
-	defer c.endCall(call, call.endResponse)
+	defer c.endCall(call)
 	call.yieldToInput(request)
 	handler.ServeHTTP(&call.writer, request)
 }
 
-func (c *Controller) endCall(call *Call, endResponse func()) {
+func (c *Controller) endCall(call *Call) {
 	if call.detachedHandler == nil {
 		defer c.removeCall(call)
 		call.releaseMemory()
-		endResponse()
+		call.endResponse()
 		return
 	}
-	endResponse()
+	call.endResponse()
 	go func() {
 		<-call.detachedHandler
 		call.releaseMemory()
@@ -275,7 +271,7 @@ func (c *Controller) Close() {
 	c.mutex.Lock()
 	c.isClosed = true
 	for call := range c.calls {
-		call.Interrupt(ErrClosing)
+		call.interrupt(ErrClosing)
 	}
 	c.mutex.Unlock()
 	c.ended.Wait()

@@ -151,7 +151,6 @@ type services struct {
 	*blockService
 	*decisionService
 	*adminService
-	*callService
 }
 
 // New opens the access log and the reference index, and returns the handler.
@@ -193,13 +192,11 @@ func New(options Options) (*Server, error) {
 		IsUpgradeFinalized: shared.isUpgradeFinalized,
 	})
 	records := &recordService{shared}
-	dispatcher := connect.NewServer(shared.intercept)
-	handler := services{
-		records, &blockService{shared}, &decisionService{records}, &adminService{shared}, &callService{shared, dispatcher},
-	}
+	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}
 	s := &Server{backend: shared, admission: admission.NewController(options.MaxConnections), routes: http.NewServeMux()}
 	s.admission.IsOverloaded = options.Replica.IsOverloaded
 
+	dispatcher := connect.NewServer(shared.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, handler)
 	RegisterStandardServices(dispatcher, options.IsReady)
 	Mount(s.routes, dispatcher)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -50,11 +49,7 @@ func startOrganization(ctx context.Context) *organization {
 		o.monitors[index] = NewMonitor(Options{
 			Self: makePeer("own", index), Stages: &stagetrace.Recorder{}, GetState: func() State { return *state },
 		})
-		go func() {
-			for ctxtime.Sleep(ctx, ProbeInterval) {
-				o.monitors[index].Probe()
-			}
-		}()
+		go o.monitors[index].Run(ctx)
 	}
 	return o
 }
@@ -82,7 +77,7 @@ func (o *organization) pause(nodeIndex int, duration time.Duration) {
 	monitor := o.monitors[nodeIndex]
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	monitor.probedAt = time.Now().Add(-ProbeInterval - duration)
+	monitor.probedAt = monitor.probedAt.Add(-duration)
 	monitor.recordPauseLocked(time.Now())
 }
 
@@ -141,7 +136,7 @@ func TestNodeNamesTheCauseUntilItEnds(t *testing.T) {
 			o.observe(1, stagetrace.BlockSync, 1, 700*millisecond)
 		}, []string{"pause own/1"}, "Node 1 of own pauses"},
 		"short pauses beside a delayed peer": {func(o *organization) {
-			o.pause(0, 110*millisecond)
+			o.pause(0, 210*millisecond)
 			o.peerRoundTrips["near"] = 400 * millisecond
 			o.states[1].Peers, o.states[2].Peers = o.states[1].Peers[:2], o.states[2].Peers[:2]
 		}, []string{"pause own/0", "peer_link near"}, "from node 0: round trips take 400 ms instead of 1.0 ms"},

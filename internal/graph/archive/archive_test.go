@@ -181,7 +181,7 @@ func TestPrefetchReadsAFrontierWithOneRequestPerStripe(t *testing.T) {
 	a.Commit(buildSegment(a, 1, ranges...))
 	reader := a.Open().NewReader(a.Checkpoint)
 	state, getCount := must(reader.LoadState(1)), a.Objects.CountGets()
-	must(0, reader.Prefetch(ids))
+	must(0, reader.Prefetch(ids, nil))
 	for i, id := range ids {
 		if must(reader.ReadHash(state.FindChain(id.Creator), archive.MainBranch, 2)) != ranges[i].Hashes[1] {
 			t.Errorf("block 2 of %s is wrong", id.Creator)

@@ -147,7 +147,7 @@ func (r Reader) ContainsAll(state *State, ids []block.ID) (bool, error) {
 	err := r.Prefetch(slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
 		chain := state.FindChain(id.Creator)
 		return chain == nil || id.Sequence >= chain.Branches[MainBranch].Head.Sequence
-	}))
+	}), nil)
 	if err != nil {
 		return false, err
 	}

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxPrefetchCount blocks in different segments, with their manifests, fit the cache.
-	MaxPrefetchCount = 64
 	// maxReadBytes is two stripes, which a sequential reader holds in memory.
 	maxReadBytes = 9 << 20
 	// A lookup reads its whole stripe if denseMissCount of the last recentMissCount misses were in it.
@@ -168,8 +166,9 @@ func (a *Archive) recordMiss(stripeEnd Position) (isDense bool) {
 }
 
 // Prefetch caches the tiles of main-branch blocks, with concurrent requests. The heads of an old frontier are in few
-// stripes, and take about one request each. It ignores the hashes of ids.
-func (r Reader) Prefetch(ids []block.ID) error {
+// stripes, and take about one request each. It ignores the hashes of ids. Unless it is nil, use gets the IDs of each
+// segment while the cache still has their tiles. Its calls can overlap.
+func (r Reader) Prefetch(ids []block.ID, use func([]block.ID)) error {
 	bySerial := map[uint32][]block.ID{}
 	for _, id := range ids {
 		serial, err := r.FindMainSerial(id.Creator, id.Sequence)
@@ -191,7 +190,9 @@ func (r Reader) Prefetch(ids []block.ID) error {
 			}
 		}
 		slices.SortFunc(tiles, func(a, b *Tile) int { return a.offset - b.offset })
-		_, err = r.readTiles(manifest, slices.Compact(tiles), true)
+		if _, err = r.readTiles(manifest, slices.Compact(tiles), true); err == nil && use != nil {
+			use(bySerial[serials[index]])
+		}
 		return err
 	})
 }

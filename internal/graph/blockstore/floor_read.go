@@ -157,6 +157,9 @@ func (f *floor) trimRecord(stored *record, segment uint32) (hasBlocks bool) {
 	return last < stored.signed.Last()
 }
 
+// MaxPrefetchCount hashes stay cached until the caller of PrefetchHashes has read them.
+const MaxPrefetchCount = maxFetchedHashCount / 4
+
 // PrefetchHashes speeds up HashAt and Contains for main-branch blocks below the floor, with few requests for the heads
 // of a frontier. It ignores other blocks, and the hashes of ids.
 func (v View) PrefetchHashes(ids []block.ID) error {
@@ -172,7 +175,11 @@ func (v View) PrefetchHashes(ids []block.ID) error {
 		_, number := f.findArchivedBranch(key, id.Sequence)
 		_, isFetched := v.store.fetched.find(id.Creator, id.Sequence)
 		return number != archive.MainBranch || isFetched || v.IsRecentMainBlock(id)
-	}))
+	}), func(cached []block.ID) {
+		for _, id := range cached {
+			_, _ = v.readHashBelowFloor(f, id.Creator, id.Sequence) // The caller meets an error again.
+		}
+	})
 }
 
 // IsBelowFloor reports whether a creator's main-branch block at sequence is read from the archive.

@@ -97,6 +97,7 @@ type Store struct {
 	networkID           block.Hash
 	segmentBytes        int64
 	windowBytes         int64
+	horizon             atomic.Pointer[horizon]
 	exceedsWindow       atomic.Bool
 	indexBytes          atomic.Int64
 	logger              *slog.Logger

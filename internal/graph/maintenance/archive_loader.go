@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxLoadCount loads run at once, each of which mostly waits for the store.
-	maxLoadCount = 48
+	maxLoadCount = 96
 	// maxPendingLoadCount bounds the queue. The reader of a dropped target repeats it.
 	maxPendingLoadCount = 4096
 	// hedgeDelay exceeds the three requests of a load from a healthy store.

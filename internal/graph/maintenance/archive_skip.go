@@ -29,9 +29,9 @@ type skipper struct {
 }
 
 // countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
-// would each take a request.
+// would each take a request. The sibling has those segments locally.
 func (s *skipper) countFetchedSegments() uint32 {
-	return uint32(max(min(s.WindowBytes, minWindowBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
+	return uint32(max(min(s.WindowBytes/3, minWindowBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
 }
 
 func (s *skipper) runHeartbeat() {

@@ -82,7 +82,8 @@ func (s *scheduler) startDueJobs() {
 	s.runScrubJobs(int(min(scrubJobCount+2*growth/scrubJobBytes, maxScrubJobCount)))
 }
 
-// unpackSegments converts one segment after another, with a pause after each, and probes the second directory.
+// unpackSegments converts one segment after another, with a pause after each. Its job also probes the second
+// directory, and updates the horizon of old blocks.
 func (s *scheduler) unpackSegments() {
 	var hasUnpacked bool
 	var err error
@@ -92,10 +93,10 @@ func (s *scheduler) unpackSegments() {
 		if mayUnpack {
 			hasUnpacked, err = s.Store.Unpack()
 		}
-		err = errors.Join(err, s.Store.ProbeSecondDirectory())
+		err = errors.Join(err, s.Store.ProbeSecondDirectory(), s.Store.UpdateHorizon())
 	}, func() {
 		if err != nil {
-			s.Logger.Error("unpacking a segment or reading the second directory failed", "error", err)
+			s.Logger.Error("unpacking or reading an old segment failed", "error", err)
 		}
 		if s.isUnpacking = hasUnpacked && !s.IsOverloaded(); s.isUnpacking {
 			s.Loop.PostAfter(scrubJobPause, s.unpackSegments)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/roster"
 )
@@ -110,7 +109,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		}
 		return isResolved
 	})
-	for batch := range slices.Chunk(targets, archive.MaxPrefetchCount) {
+	for batch := range slices.Chunk(targets, blockstore.MaxPrefetchCount) {
 		_ = view.PrefetchHashes(batch)
 		for _, id := range batch {
 			if isHeld, _ := view.Contains(id); !isHeld {

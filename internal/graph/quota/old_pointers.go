@@ -1,6 +1,9 @@
 package quota
 
 import (
+	"slices"
+	"sort"
+	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -8,91 +11,167 @@ import (
 )
 
 const (
-	// oldPointersPerSecond is a third of what a node checks for one creator if its store takes 100 ms per request.
+	// oldPointerInterval allows a member's whole peak rate. A node whose store takes 100 ms per request checks about twice
+	// that for one creator.
+	oldPointerInterval = time.Second / 160
 	// oldPointerBurst takes one round of concurrent reads.
-	oldPointersPerSecond, oldPointerBurst = 50, 16
+	oldPointerBurst = 64
 	// recentTargetCount targets are probably still in the caches of other nodes.
 	recentTargetCount = 1024
-	// maxTipHoldCount bounds the memory of one creator's backlog. Beyond it, the last hold grows.
-	maxTipHoldCount = 1024
+	// maxHoldCount bounds the memory of one creator's backlog. Beyond it, the last hold grows.
+	maxHoldCount = 1024
 	// maxPacingStep bounds what a step of the clock releases.
 	maxPacingStep = 5 * time.Second
+	// majorityInterval spaces the comparisons with the other members.
+	majorityInterval = time.Second
+	// maxReferenceWait is how long a reference waits for its target's release, instead of being retried.
+	maxReferenceWait = 500 * time.Millisecond
 )
 
-// tipHold keeps tips at or before sequence until oldPointerBacklog.releasedCount has reached pointerCount.
-type tipHold struct {
-	sequence     uint64
-	pointerCount float64
+// hold keeps own pointers from the blocks that follow sequence, up to the next hold's, until OldPointerPacer.clock has
+// reached releaseAt.
+type hold struct {
+	sequence  uint64
+	releaseAt time.Duration
 }
 
 type oldPointerBacklog struct {
-	pointerCount, releasedCount float64
-	holds                       []tipHold
+	// checkedAt is when a node that checks one pointer per oldPointerInterval has checked the creator's.
+	checkedAt time.Duration
+	// holds ascend in both fields.
+	holds []hold
 }
 
-// OldPointerPacer keeps tips behind a creator's pointers to archived blocks. A tip that passed them faster than another
-// member's store answers would stall the own chain there. It is not safe for concurrent use.
+// OldPointerView is what an OldPointerPacer needs of the block store.
+type OldPointerView interface {
+	HasOldBlocks() bool
+	// IsOld reports whether some node may have to read a block from its archive.
+	IsOld(id block.ID) bool
+	// ListActiveCreators returns those whose heads are not old.
+	ListActiveCreators() []block.MemberID
+}
+
+// OldPointerPacer keeps own tips and references behind each creator's pointers to old blocks, and behind all blocks that
+// have those in their past. A pointer that passed them faster than another member's store answers would stall the own
+// chain there. See journal/old-pointers.md. It is safe for concurrent use.
 type OldPointerPacer struct {
-	isArchived    func(block.ID) bool
+	self block.MemberID
+	view OldPointerView
+
+	mutex         sync.Mutex
 	recentTargets *lru.Cache[block.ID, struct{}]
 	backlogs      map[block.MemberID]*oldPointerBacklog
-	advancedAt    time.Time
+	// clock runs with the time, and jumps to where most members are.
+	clock, comparedAt time.Duration
+	advancedAt        time.Time
 }
 
-// NewOldPointerPacer returns a pacer that counts the targets for which isArchived is true.
-func NewOldPointerPacer(isArchived func(block.ID) bool, now time.Time) *OldPointerPacer {
+// NewOldPointerPacer returns the pacer of a node of self.
+func NewOldPointerPacer(self block.MemberID, view OldPointerView, now time.Time) *OldPointerPacer {
 	return &OldPointerPacer{
-		isArchived: isArchived, recentTargets: lru.New[block.ID, struct{}](recentTargetCount, nil),
+		self: self, view: view, recentTargets: lru.New[block.ID, struct{}](recentTargetCount, nil),
 		backlogs: map[block.MemberID]*oldPointerBacklog{}, advancedAt: now,
 	}
 }
 
 // RecordRange takes each stored range.
 func (p *OldPointerPacer) RecordRange(signed *block.HashedRange) {
-	count := 0.0
+	if !p.view.HasOldBlocks() {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var cost, releaseAt time.Duration
 	for _, pointer := range signed.Pointers() {
-		if p.isArchived(pointer.ID) {
+		if target := p.backlogs[pointer.ID.Creator]; target != nil {
+			releaseAt = max(releaseAt, target.findReleaseTime(pointer.ID.Sequence))
+		}
+		if p.view.IsOld(pointer.ID) {
 			if _, isRecent := p.recentTargets.Get(pointer.ID); !isRecent {
 				p.recentTargets.Put(pointer.ID, struct{}{}, 1)
-				count++
+				cost += oldPointerInterval
 			}
 		}
 	}
-	if count == 0 {
+	if cost == 0 && releaseAt == 0 {
 		return
 	}
 	backlog := p.backlogs[signed.Creator]
 	if backlog == nil {
-		backlog = &oldPointerBacklog{releasedCount: oldPointerBurst}
+		backlog = &oldPointerBacklog{checkedAt: p.getIdleTime()}
 		p.backlogs[signed.Creator] = backlog
 	}
-	switch backlog.pointerCount += count; {
-	case backlog.pointerCount <= backlog.releasedCount:
-	case len(backlog.holds) == maxTipHoldCount:
-		backlog.holds[maxTipHoldCount-1].pointerCount = backlog.pointerCount
+	backlog.checkedAt = max(backlog.checkedAt, p.getIdleTime()) + cost
+	count := len(backlog.holds)
+	switch releaseAt = max(releaseAt, backlog.checkedAt); {
+	case releaseAt <= max(p.clock, backlog.findReleaseTime(Unlimited)):
+	case count == maxHoldCount || count > 0 && backlog.holds[count-1].sequence >= signed.First-1:
+		backlog.holds[count-1].releaseAt = releaseAt
 	default:
-		backlog.holds = append(backlog.holds, tipHold{signed.First - 1, backlog.pointerCount})
+		backlog.holds = append(backlog.holds, hold{signed.First - 1, releaseAt})
 	}
 }
 
-// Advance releases the pointers of the time since its last call.
+// getIdleTime returns the checkedAt of a creator that has its whole burst.
+func (p *OldPointerPacer) getIdleTime() time.Duration {
+	return p.clock - oldPointerBurst*oldPointerInterval
+}
+
+// findReleaseTime returns 0 for a block that is not held.
+func (b *oldPointerBacklog) findReleaseTime(sequence uint64) time.Duration {
+	if count := sort.Search(len(b.holds), func(i int) bool { return b.holds[i].sequence >= sequence }); count > 0 {
+		return b.holds[count-1].releaseAt
+	}
+	return 0
+}
+
+// Advance releases the blocks of the time since its last call.
 func (p *OldPointerPacer) Advance(now time.Time) {
-	count := oldPointersPerSecond * min(max(now.Sub(p.advancedAt), 0), maxPacingStep).Seconds()
-	p.advancedAt = now
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.clock, p.advancedAt = p.clock+min(max(now.Sub(p.advancedAt), 0), maxPacingStep), now
+	if len(p.backlogs) > 0 && p.clock-p.comparedAt >= majorityInterval {
+		p.followMajority()
+		p.comparedAt = p.clock
+	}
 	for creator, backlog := range p.backlogs {
-		if backlog.releasedCount += count; backlog.releasedCount >= backlog.pointerCount+oldPointerBurst {
-			delete(p.backlogs, creator)
-		}
-		for len(backlog.holds) > 0 && backlog.holds[0].pointerCount <= backlog.releasedCount {
+		for len(backlog.holds) > 0 && backlog.holds[0].releaseAt <= p.clock {
 			backlog.holds = backlog.holds[1:]
 		}
+		if len(backlog.holds) == 0 && backlog.checkedAt <= p.getIdleTime() {
+			delete(p.backlogs, creator)
+		}
 	}
 }
 
-// GetTipLimit returns the highest sequence of creator that a new tip may name.
-func (p *OldPointerPacer) GetTipLimit(creator block.MemberID) uint64 {
-	if backlog := p.backlogs[creator]; backlog != nil && len(backlog.holds) > 0 {
-		return backlog.holds[0].sequence
+// followMajority releases what most other members have in their past. A node that has received the blocks late, as in a
+// catch-up, would otherwise witness nobody for as long as all those pointers take.
+func (p *OldPointerPacer) followMajority() {
+	var times []time.Duration
+	for _, creator := range p.view.ListActiveCreators() {
+		if backlog := p.backlogs[creator]; creator != p.self && backlog != nil {
+			times = append(times, backlog.findReleaseTime(Unlimited))
+		} else if creator != p.self {
+			times = append(times, 0)
+		}
 	}
-	return Unlimited
+	if slices.Sort(times); len(times) > 0 {
+		p.clock = max(p.clock, times[(len(times)-1)/2])
+	}
+}
+
+// GetLimits returns the highest sequence of creator that an own pointer may name now, and the highest that a reference
+// should wait for.
+func (p *OldPointerPacer) GetLimits(creator block.MemberID) (released, awaited uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	backlog := p.backlogs[creator]
+	if backlog == nil || len(backlog.holds) == 0 {
+		return Unlimited, Unlimited
+	}
+	index := slices.IndexFunc(backlog.holds, func(next hold) bool { return next.releaseAt > p.clock+maxReferenceWait })
+	if index < 0 {
+		return backlog.holds[0].sequence, Unlimited
+	}
+	return backlog.holds[0].sequence, backlog.holds[index].sequence
 }

@@ -41,13 +41,21 @@ type ReferenceLimit struct {
 	HeldSequence uint64
 	// A block after SpreadSequence is probably still on its way to distant nodes.
 	SpreadSequence uint64
+	// The blocks after ReleasedSequence have too many pointers to old blocks in their past. Those up to AwaitedSequence
+	// are about to be released. See OldPointerPacer.
+	ReleasedSequence, AwaitedSequence uint64
 	// IsFlooding means that the member has exhausted its quota. Otherwise the burst can be an honest backlog.
 	IsFlooding bool
 }
 
 // NoReferenceLimit returns the limit of a member that does not flood.
 func NoReferenceLimit() ReferenceLimit {
-	return ReferenceLimit{HeldSequence: Unlimited, SpreadSequence: Unlimited}
+	return ReferenceLimit{
+		HeldSequence:     Unlimited,
+		SpreadSequence:   Unlimited,
+		ReleasedSequence: Unlimited,
+		AwaitedSequence:  Unlimited,
+	}
 }
 
 type pacingState struct {

@@ -92,7 +92,9 @@ func (r *Replica) GetQuotaRoom() quota.Room { return r.quotas.GetOwnRoom() }
 
 // GetReferenceLimit returns how far references to a member are free of pacing.
 func (r *Replica) GetReferenceLimit(member block.MemberID) quota.ReferenceLimit {
-	return r.quotas.GetReferenceLimit(member)
+	limit := r.quotas.GetReferenceLimit(member)
+	limit.ReleasedSequence, limit.AwaitedSequence = r.oldPointers.GetLimits(member)
+	return limit
 }
 
 // sentBalances describes the last wire.Balances on a link.

@@ -86,11 +86,10 @@ type Options struct {
 type Replica struct {
 	quorum.Barriers
 
-	options Options
-	view    blockstore.View    // committed, for the loop
-	trigger *eventloop.Trigger // starts a tick
-	tips    *tipSelector
-	// oldPointers counts nothing at a node that has all blocks locally.
+	options     Options
+	view        blockstore.View    // committed, for the loop
+	trigger     *eventloop.Trigger // starts a tick
+	tips        *tipSelector
 	oldPointers *quota.OldPointerPacer
 
 	status           atomic.Pointer[Status]
@@ -169,9 +168,7 @@ func (r *Replica) createComponents() {
 	r.pacing.initialize(&r.options, r.startedAt)
 	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.ticker.startTick)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)
-	r.oldPointers = quota.NewOldPointerPacer(func(id block.ID) bool {
-		return r.options.Store.Committed().IsBelowFloor(id.Creator, id.Sequence)
-	}, r.startedAt)
+	r.oldPointers = quota.NewOldPointerPacer(self.Member, store.Committed(), r.startedAt)
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
 	r.barred.view = r.view
 	r.forks = &forkDetector{view: r.view, gate: r.gate, registry: r.registry, logger: logger}
@@ -212,9 +209,7 @@ func (r *Replica) handleAppend(group []*block.HashedRange, isLive bool) {
 	r.tips.recordGroup(group, r.options.Self.Member)
 	for _, signed := range group {
 		r.barred.recordCommit(signed.Creator)
-		if r.options.Archive != nil {
-			r.oldPointers.RecordRange(signed)
-		}
+		r.oldPointers.RecordRange(signed)
 	}
 }
 

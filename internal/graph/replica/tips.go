@@ -167,7 +167,8 @@ func (s *tipSelector) advance(
 }
 
 func (r *Replica) getTipLimit(creator block.MemberID) uint64 {
-	return min(r.quotas.GetTipLimit(creator), r.oldPointers.GetTipLimit(creator))
+	released, _ := r.oldPointers.GetLimits(creator)
+	return min(r.quotas.GetTipLimit(creator), released)
 }
 
 // SelectTips returns up to limit blocks of other members that have a second holder,

@@ -341,7 +341,8 @@ func TestReceiptSignerCompletesEachBatchOnceWithValidSignatures(t *testing.T) {
 func TestPeersDenialRefusesAReferenceOnlyBeyondItsCreatorsQuota(t *testing.T) {
 	for _, isFlooding := range []bool{false, true} {
 		f := newFixture(t)
-		f.referenceLimit = &quota.ReferenceLimit{IsFlooding: isFlooding}
+		f.referenceLimit = new(quota.NoReferenceLimit())
+		f.referenceLimit.HeldSequence, f.referenceLimit.SpreadSequence, f.referenceLimit.IsFlooding = 0, 0, isFlooding
 		query := &pointerQuery{holders: []holderSet{{nodes: 0b11, isDeniedByPeers: true}}}
 		query.IDs = []block.ID{{Creator: f.consortium.Members[1].ID, Sequence: 1}}
 		if isDecided := f.createComponents().pointers.isDecided(query, 0); isDecided != isFlooding {

@@ -172,6 +172,9 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 	if holders.nodes == 0 {
 		return p.isFullyAnswered(query)
 	}
+	if p.isDeferred(query.IDs[i]) {
+		return true
+	}
 	if p.isInFlood(query, i) {
 		// Peers that lack a block within its creator's quota are about to store it.
 		isDenied := holders.isDeniedByPeers && p.graph.GetReferenceLimit(query.IDs[i].Creator).IsFlooding
@@ -198,8 +201,13 @@ func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 // isSpreading reports a reference to a flood's block that distant nodes probably lack. Its record waits here, or the
 // whole chain would wait there.
 func (p *pointerChecker) isSpreading(query *pointerQuery, i int) bool {
-	id := query.IDs[i]
-	return id.Sequence > p.graph.GetReferenceLimit(id.Creator).SpreadSequence
+	limit := p.graph.GetReferenceLimit(query.IDs[i].Creator)
+	return query.IDs[i].Sequence > min(limit.SpreadSequence, limit.ReleasedSequence)
+}
+
+// isDeferred reports a reference that would wait too long for the records beside it. The client repeats it.
+func (p *pointerChecker) isDeferred(id block.ID) bool {
+	return id.Sequence > p.graph.GetReferenceLimit(id.Creator).AwaitedSequence
 }
 
 func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {
@@ -230,6 +238,9 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
 		case p.isInFlood(query, i):
 			errs[i] = fmt.Errorf("%w: %s", ErrFloodReference, id)
+		case holders.nodes != 0 && p.isDeferred(id):
+			errs[i] = fmt.Errorf("%w: referenced block %s follows more pointers to old blocks than other members have checked",
+				ErrUnavailable, id)
 		case holders.nodes == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
 			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
 		case holders.nodes == 0:

@@ -50,7 +50,8 @@ func (p *pointerChecker) lacksOnlyStanding(id block.ID) bool {
 	query := &pointerQuery{holders: []holderSet{{nodes: 1 << p.selfIndex, isUnbarredAtSibling: true}}}
 	query.IDs = []block.ID{id}
 	p.recordConfirmations(query, []bool{true})
-	return !p.isBarredReference(query, 0) && !p.isInFlood(query, 0) && p.isDecided(query, 0)
+	return !p.isBarredReference(query, 0) && !p.isInFlood(query, 0) && !p.isDeferred(id) &&
+		p.isDecided(query, 0)
 }
 
 func (p *proposer) canSiblingCheckStanding() bool {

@@ -294,25 +294,38 @@ func TestOldPointersOfOneRangeAreReadConcurrently(t *testing.T) {
 	}
 }
 
-func TestBacklogOfOldPointersIsReportedAndDelaysTips(t *testing.T) {
+// The witness has the targets locally, since its store is down.
+func TestBacklogOfOldPointersIsReportedAndDelaysTipsAndReferences(t *testing.T) {
 	t.Parallel()
 	s, stopLoad := startArchives(t)
-	s.Clock.RunFor(90 * time.Second)
+	witness := s.Organizations[2]
+	witness.SetStoreDown(true)
 	stopLoad()
 	o, referrer := s.Organizations[0], s.Organizations[1]
+	for range 50 {
+		for _, creator := range []*Organization{o, witness} {
+			var records []*Record
+			for range 40 {
+				records = append(records, creator.NewRecord(10))
+			}
+			creator.Append(records...)
+		}
+		s.Clock.RunFor(300 * time.Millisecond)
+	}
 	s.Clock.RunFor(5 * time.Second)
+	s.Clock.RunFor(20 * time.Second)
 	o.restartWithoutCaches()
 	for _, node := range o.Nodes {
 		node.SetSyncDuration(100 * time.Millisecond)
 	}
 	var last *Record
-	witness := s.Organizations[2]
 	for _, creator := range []*Organization{o, witness} {
 		old := creator.listOldBlocks(o.Nodes[0])
-		for offset := range 8 {
+		old = old[:len(old)/2]
+		for offset := range 16 {
 			var targets []block.ID
-			for index := range 16 {
-				targets = append(targets, old[(8*index+offset)*len(old)/128])
+			for index := range 32 {
+				targets = append(targets, old[(16*index+offset)*len(old)/512])
 			}
 			last = referrer.NewRecord(10, targets...)
 			referrer.Append(last)
@@ -324,14 +337,20 @@ func TestBacklogOfOldPointersIsReportedAndDelaysTips(t *testing.T) {
 	}) {
 		t.Errorf("the problem is %q, expected one that names %s", o.Nodes[0].getArchiveProblem(), referrer.ID)
 	}
-	seconds := 0
-	for ; seconds < 20 && (last.ID.Sequence == 0 || !witness.isWitnessing(last.ID)); seconds++ {
+	s.Clock.RunUntil(5*time.Second, func() bool { return last.ID.Sequence > 0 && witness.Nodes[0].IsExposing(last.ID) })
+	reference, seconds := witness.NewRecord(10, last.ID), 0
+	witness.Append(reference)
+	for ; seconds < 20 && !witness.isWitnessing(last.ID); seconds++ {
+		if seconds == 4 && reference.ID.Sequence > 0 {
+			t.Error("a reference follows 1,024 old pointers within 4 s")
+		}
 		witness.Append(witness.NewRecord(10))
 		s.Clock.RunFor(time.Second)
 	}
-	if seconds < 5 || seconds > 9 {
-		t.Errorf("a tip follows 256 old pointers by %d s, expected 5 to 9", seconds)
+	if s.Clock.RunFor(2 * time.Second); seconds < 5 || seconds > 9 || reference.ID.Sequence == 0 {
+		t.Errorf("a tip follows 1,024 old pointers by %d s, expected 5 to 9; the reference is %s", seconds, reference.ID)
 	}
+	witness.SetStoreDown(false)
 	s.CheckFinalState()
 	if problem := o.Nodes[0].getArchiveProblem(); problem != "" {
 		t.Errorf("the problem %q outlasts the backlog", problem)

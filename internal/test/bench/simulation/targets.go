@@ -28,14 +28,29 @@ type targetEntry struct {
 	firstIndex uint64
 }
 
-// collectTargets logs the honest creators' heads that reach the hub, until ctx ends.
+// collectTargets logs the honest creators' heads that reach the hub, until ctx ends. Like a real node, it stays behind
+// a backlog of pointers to old blocks.
 func (s *Simulation) collectTargets(ctx context.Context) {
 	t, log := s.trial, &s.targets
 	sequences := make([]uint64, t.Workload.OrganizationCount)
 	var heads block.Frontier
+	held := map[block.MemberID]bool{}
 	var version blockstore.Version
 	for ctxtime.Sleep(ctx, s.options.FlushInterval) {
 		heads, version = s.store.Committed().AppendChangedHeads(heads[:0], version)
+		for creator := range held {
+			heads = append(heads, s.store.Committed().Head(creator))
+		}
+		clear(held)
+		for i, head := range heads {
+			if released := s.hub.GetReferenceLimit(head.Creator).ReleasedSequence; released < head.Sequence {
+				hash, err := s.store.Committed().HashAt(head.Creator, released)
+				heads[i], held[head.Creator] = block.ID{Creator: head.Creator}, true
+				if err == nil {
+					heads[i].Sequence, heads[i].Hash = released, hash
+				}
+			}
+		}
 		exposedAt := t.Clock.Now() + s.paths.maxDelay
 		log.mutex.Lock()
 		for _, head := range heads {
