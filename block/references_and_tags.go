@@ -32,3 +32,18 @@ func (r *Range) Tags() iter.Seq2[uint64, *Tag] {
 		}
 	}
 }
+
+// RecordTagPairs yields the tags of each block that has a record and exactly two, with its sequence. It panics on Bodies
+// that would not pass HashRange.
+func (r *Range) RecordTagPairs() iter.Seq2[uint64, [2]Tag] {
+	return func(yield func(uint64, [2]Tag) bool) {
+		for data, sequence := r.Bodies, r.First; len(data) > 0; sequence++ {
+			hasRecord := data[0]&flagEmpty == 0
+			var tags []byte
+			tags, data, _ = cutBody(data, func([]byte) bool { return true })
+			if hasRecord && len(tags) == 2*len(Tag{}) && !yield(sequence, [2]Tag{Tag(tags), Tag(tags[len(Tag{}):])}) {
+				return
+			}
+		}
+	}
+}

@@ -38,7 +38,7 @@ func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, 
 		hasAnswered[answer.Block.Creator] = true
 		report.Answers = append(report.Answers, Answer{e.reportBlock(e.blocks[answer.Block]), answer.Verdict})
 	}
-	report.Rule = proposal.Rule
+	report.Rule, report.Trade = proposal.Rule, proposal.Trade
 	if proposal.Rule != nil {
 		for _, party := range proposal.Rule.Parties {
 			if !hasAnswered[party] {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/inbox"
 )
 
 // reportInterval follows the previous hashes from the last block, so it misses no block.
@@ -41,7 +42,8 @@ func (n chainNotes) checkBlock(e *evidence, entry *IntervalBlock) {
 	attested := e.blocks[entry.ID]
 	unreadableCount := 0
 	for _, tag := range attested.header.Tags {
-		if !e.isErasureTag[tag] {
+		isMetadataDigest := attested.disclosure != nil && block.Hash(tag) == attested.disclosure.Digests[block.PartMetadata]
+		if !e.isErasureTag[tag] && tag != inbox.KeyMarker && !isMetadataDigest {
 			unreadableCount++
 		}
 	}
@@ -56,7 +58,7 @@ func (n chainNotes) checkBlock(e *evidence, entry *IntervalBlock) {
 	}
 }
 
-// hasRandomTag reports whether the opened terms are those of a proposal or an import. A verdict of the
+// hasRandomTag reports whether the opened terms are those of a proposal, an import or an inbox key. A verdict of the
 // first release has no envelope, but a reference.
 func (b *attestedBlock) hasRandomTag() bool {
 	return b.envelope != nil && b.envelope.Verdict == 0 &&

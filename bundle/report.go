@@ -84,6 +84,8 @@ type DecisionReport struct {
 	// The remaining fields need the terms. State is the decision.State that Answers give.
 	State string         `json:"state,omitempty"`
 	Rule  *decision.Rule `json:"rule,omitempty"`
+	// Trade is set for the proposal of a trade.
+	Trade *decision.TradeLabel `json:"trade,omitempty"`
 	// Supersedes is the proposal that this one replaces, as its opened terms state.
 	Supersedes *block.ID `json:"supersedes,omitempty"`
 	// MissingParties have no verdict in the bundle. They gave none, or it was left out.

@@ -20,6 +20,7 @@ var spreadProcedures = map[string]bool{
 	lacev1.LaceServiceRecordProposalProcedure: true, lacev1.LaceServiceRecordVerdictProcedure: true,
 	lacev1.LaceServiceImportDecisionProcedure: true, lacev1.LaceServiceListVerdictsProcedure: true,
 	lacev1.LaceServiceGetDecisionProcedure: true, lacev1.LaceServiceCheckDisclosureProcedure: true,
+	lacev1.LaceServiceSubmitTradeProcedure: true, lacev1.LaceServiceOpenProposalProcedure: true,
 }
 
 // selectLessLoaded returns the node for the first attempt of a spread procedure. Counting the calls in progress, instead

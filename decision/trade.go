@@ -76,6 +76,16 @@ func (r TradeReference) String() string {
 // MarshalText returns the usual form of the UUID.
 func (r TradeReference) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
+// UnmarshalText is the inverse of MarshalText. It accepts any 16 bytes, as another member's proposal may have.
+func (r *TradeReference) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(strings.ReplaceAll(string(text), "-", ""))
+	if err != nil || len(decoded) != len(r) {
+		return fmt.Errorf("trade reference %.64q is no UUID", text)
+	}
+	*r = TradeReference(decoded)
+	return nil
+}
+
 // TradeLabel names a trade between the proposer and the only party of a proposal.
 type TradeLabel struct {
 	// Kind has 1 to block.MaxKindBytes bytes of UTF-8.

@@ -21,7 +21,7 @@ from codec import (
     parse_object,
     require,
 )
-from decisions import PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
+from decisions import KEY_MARKER, PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
 from notes import Notes, Report
 from records import (
     MIN_TIME,
@@ -68,6 +68,7 @@ class AttestedBlocks:
         self.roster = roster
         self.blocks = {block.id: block for signed in ranges for block in signed.blocks}
         self.opened_parts: dict[BlockID, dict[str, Part]] = {}
+        self.metadata_digests: dict[BlockID, bytes] = {}
         self.envelopes: dict[BlockID, Envelope] = {}
         self.proposals: dict[BlockID, Proposal] = {}
         self.erased_ids: set[BlockID] = set()
@@ -91,12 +92,12 @@ class AttestedBlocks:
         return self.blocks[block_id]
 
     def add_disclosure(self, value: object) -> None:
-        block_id, commitment, parts = parse_disclosure(value)
+        block_id, commitment, parts, metadata_digest = parse_disclosure(value)
         require(self.get_block(block_id).commitment == commitment, f"disclosure does not match block {block_id}")
         require(block_id not in self.opened_parts, f"block {block_id} has two disclosures")
         if "metadata" in parts:
             decode_whole(parts["metadata"].content, read_metadata)
-        self.opened_parts[block_id] = parts
+        self.opened_parts[block_id], self.metadata_digests[block_id] = parts, metadata_digest
         if terms := parts.get("terms"):
             self.envelopes[block_id] = decode_envelope(block_id.creator, terms.content)
             self.proposals[block_id] = open_proposal(block_id, terms)
@@ -211,7 +212,7 @@ class AttestedBlocks:
         )
 
     def has_random_tag(self, block: Block) -> bool:
-        """Return whether the opened terms are those of a proposal or an import."""
+        """Return whether the opened terms are those of a proposal, an import or an inbox key."""
         if block.id not in self.envelopes or self.envelopes[block.id].verdict:
             return False
         return self.opened_parts[block.id]["terms"].content.startswith(PREFIX) or not block.references
@@ -219,7 +220,8 @@ class AttestedBlocks:
     def check_interval_block(self, entry: Report, notes: Notes) -> None:
         notes.check_record(entry)
         block = self.blocks[parse_block_id(entry["id"])]
-        other_tag_count = sum(tag not in self.erasure_tags for tag in block.tags)
+        inbox_tags = (KEY_MARKER, self.metadata_digests.get(block.id))
+        other_tag_count = sum(tag not in self.erasure_tags and tag not in inbox_tags for tag in block.tags)
         readable_count = int("verdict" in entry or self.has_random_tag(block))
         notes.add_codes(block.id, unreadable_tag=other_tag_count > readable_count)
         if proposal_id := entry.get("proposal"):
@@ -259,6 +261,8 @@ class AttestedBlocks:
         report["state"] = derive_state(proposal, answers, self.roster)
         if rule := proposal.rule:
             report["rule"] = describe_rule(rule)
+            if proposal.trade:
+                report["trade"] = proposal.trade._asdict()
             answered = {block_id.creator for block_id in answers}
             if missing_parties := [party.hex() for party in rule.parties if party not in answered]:
                 report["missing_parties"] = missing_parties

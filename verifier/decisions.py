@@ -1,13 +1,26 @@
 """Envelopes, rules and the state of a decision."""
 
+import contextlib
+import uuid
 from typing import NamedTuple
 
 from blocks import Block
-from codec import BlockID, Reader, check_ascending, check_bounds, compute_hash, encode_domain, require
+from codec import (
+    BlockID,
+    InvalidError,
+    Reader,
+    check_ascending,
+    check_bounds,
+    compute_hash,
+    decode_utf8,
+    encode_domain,
+    require,
+)
 from records import MAX_TIME, MIN_TIME, Disclosure, Part, compute_verdict_tag
 from roster import Roster
 
-PREFIX = encode_domain("envelope")
+PREFIX, TRADE_PREFIX = encode_domain("envelope"), encode_domain("trade")
+KEY_MARKER = compute_hash("inbox-key")
 RULE, SUBJECT, COPY, APPROVALS = 1, 2, 4, 8
 MAX_PARTIES = 1024
 CLOSED_STATES = {"commit": "committed", "cancel": "cancelled", "supersede": "superseded"}
@@ -19,12 +32,18 @@ class Rule(NamedTuple):
     deadline: int
 
 
+class Trade(NamedTuple):
+    kind: str
+    reference: str
+
+
 class Envelope(NamedTuple):
     rule: Rule | None
     subject: BlockID | None
     verdict: int
     copy: Disclosure | None
     approvals: list[BlockID]
+    trade: Trade | None
     terms: bytes
 
 
@@ -32,6 +51,7 @@ class Proposal(NamedTuple):
     id: BlockID
     terms_salt: bytes
     rule: Rule | None
+    trade: Trade | None
 
     def compute_tags(self, member: bytes) -> dict[bytes, str]:
         """Return the verdicts that member may give, by tag."""
@@ -63,12 +83,22 @@ def read_copy(reader: Reader, subject: BlockID) -> Disclosure:
     terms = Part(reader.read_fixed(32), reader.read_bytes("terms", 0, 2**31 - 1))
     terms_digest = compute_hash("part", subject.creator, bytes([1]), *terms)
     commitment = compute_hash("commitment", subject.creator, metadata_digest, terms_digest, payload_digest)
-    return Disclosure(subject, commitment, {"terms": terms})
+    return Disclosure(subject, commitment, {"terms": terms}, metadata_digest)
+
+
+def split_trade(terms: bytes) -> tuple[Trade | None, bytes]:
+    """Return the label at the start of terms, if it is well-formed, and the rest."""
+    if terms.startswith(TRADE_PREFIX):
+        reader = Reader(terms.removeprefix(TRADE_PREFIX))
+        with contextlib.suppress(InvalidError):
+            reference = str(uuid.UUID(bytes=reader.read_fixed(16)))
+            return Trade(decode_utf8(reader.read_bytes("kind", 1, 255)), reference), reader.data[reader.offset :]
+    return None, terms
 
 
 def decode_envelope(creator: bytes, content: bytes) -> Envelope:
     if not content.startswith(PREFIX):
-        return Envelope(None, None, 0, None, [], content)
+        return Envelope(None, None, 0, None, [], None, content)
     reader = Reader(content.removeprefix(PREFIX))
     flags = check_bounds("envelope flags", reader.read_u8(), 0, RULE | SUBJECT | COPY | APPROVALS)
     require(flags & SUBJECT or not flags & (COPY | APPROVALS), "envelope has a copy or approvals without a subject")
@@ -77,11 +107,14 @@ def decode_envelope(creator: bytes, content: bytes) -> Envelope:
     verdict = check_bounds("verdict", reader.read_u8(), 0, 5) if subject else 0
     copy = read_copy(reader, subject) if subject and flags & COPY else None
     approvals = reader.read_list("approvals", 1, MAX_PARTIES, read_id) if flags & APPROVALS else []
-    return Envelope(rule, subject, verdict, copy, approvals, reader.data[reader.offset :])
+    rest = reader.data[reader.offset :]
+    trade, terms = split_trade(rest) if rule and not subject and len(rule.parties) == 1 else (None, rest)
+    return Envelope(rule, subject, verdict, copy, approvals, trade, terms)
 
 
 def open_proposal(block_id: BlockID, terms: Part) -> Proposal:
-    return Proposal(block_id, terms.salt, decode_envelope(block_id.creator, terms.content).rule)
+    envelope = decode_envelope(block_id.creator, terms.content)
+    return Proposal(block_id, terms.salt, envelope.rule, envelope.trade)
 
 
 def derive_state(proposal: Proposal, answers: dict[BlockID, str], roster: Roster) -> str:

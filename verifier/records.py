@@ -38,6 +38,7 @@ class Disclosure(NamedTuple):
     block_id: BlockID
     commitment: bytes
     parts: dict[str, Part]
+    metadata_digest: bytes
 
 
 def read_metadata(reader: Reader) -> Metadata:
@@ -60,7 +61,7 @@ def parse_disclosure(value: object) -> Disclosure:
             parts[name] = Part(parse_hex(opening["salt"]), parse_base64(opening.get("content", "")))
             digest = compute_hash("part", block_id.creator, bytes([index]), *parts[name])
             require(digest == digests[index], f"{name} of {block_id} does not yield its digest")
-    return Disclosure(block_id, compute_hash("commitment", block_id.creator, *digests), parts)
+    return Disclosure(block_id, compute_hash("commitment", block_id.creator, *digests), parts, digests[0])
 
 
 def compute_hmac(key: bytes, domain: str, message: bytes = b"") -> bytes:

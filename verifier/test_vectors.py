@@ -67,7 +67,7 @@ class VectorTest(unittest.TestCase):
 
     def test_records(self) -> None:
         def compute_fields(vector: Vector) -> Vector:
-            block_id, commitment, parts = records.parse_disclosure(vector["disclosure"])
+            block_id, commitment, parts, _ = records.parse_disclosure(vector["disclosure"])
             erasure_key = records.derive_erasure_key(parts["metadata"].salt)
             verdict_tags = []
             for entry in vector["verdict_tags"]:

@@ -445,7 +445,9 @@ type CheckDisclosureResponse struct {
 	// As in Decision.
 	Supersedes string `protobuf:"bytes,9,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
 	// The verdict with which the creator has closed the proposal. Known only if the terms are opened.
-	Closing       *MemberVerdict `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
+	Closing *MemberVerdict `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
+	// Set if the terms are opened and are those of a trade.
+	Trade         *TradeLabel `protobuf:"bytes,11,opt,name=trade,proto3" json:"trade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *CheckDisclosureResponse) GetSupersedes() string {
 func (x *CheckDisclosureResponse) GetClosing() *MemberVerdict {
 	if x != nil {
 		return x.Closing
+	}
+	return nil
+}
+
+func (x *CheckDisclosureResponse) GetTrade() *TradeLabel {
+	if x != nil {
+		return x.Trade
 	}
 	return nil
 }
@@ -1448,9 +1457,11 @@ func (x *GetDecisionRequest) GetWait() *durationpb.Duration {
 }
 
 type GetDecisionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Decision      *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
-	Terms         []byte                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Decision *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	Terms    []byte                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Set for the proposal of a trade.
+	Trade         *TradeLabel `protobuf:"bytes,3,opt,name=trade,proto3" json:"trade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1506,13 @@ func (x *GetDecisionResponse) GetDecision() *Decision {
 func (x *GetDecisionResponse) GetTerms() []byte {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *GetDecisionResponse) GetTrade() *TradeLabel {
+	if x != nil {
+		return x.Trade
 	}
 	return nil
 }
@@ -2102,7 +2120,7 @@ var File_lacev1_decisions_proto protoreflect.FileDescriptor
 
 const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
-	"\x16lacev1/decisions.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14lacev1/records.proto\"S\n" +
+	"\x16lacev1/decisions.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12lacev1/inbox.proto\x1a\x14lacev1/records.proto\"S\n" +
 	"\x05Parts\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\bR\bmetadata\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\bR\x05terms\x12\x18\n" +
@@ -2118,7 +2136,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\x01 \x01(\fR\n" +
 	"disclosure\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xde\x02\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x89\x03\n" +
 	"\x17CheckDisclosureResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcreator_name\x18\x02 \x01(\tR\vcreatorName\x12$\n" +
@@ -2132,7 +2150,8 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"supersedes\x18\t \x01(\tR\n" +
 	"supersedes\x120\n" +
 	"\aclosing\x18\n" +
-	" \x01(\v2\x16.lace.v1.MemberVerdictR\aclosing\"\xa8\x01\n" +
+	" \x01(\v2\x16.lace.v1.MemberVerdictR\aclosing\x12)\n" +
+	"\x05trade\x18\v \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xa8\x01\n" +
 	"\x04Rule\x12\x18\n" +
 	"\aparties\x18\x01 \x03(\tR\aparties\x12-\n" +
 	"\x12required_approvals\x18\x02 \x01(\rR\x11requiredApprovals\x126\n" +
@@ -2207,10 +2226,11 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\"r\n" +
 	"\x12GetDecisionRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"Z\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x85\x01\n" +
 	"\x13GetDecisionResponse\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\"p\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\x12)\n" +
+	"\x05trade\x18\x03 \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"p\n" +
 	"\x0eDecisionFilter\x12.\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x16.lace.v1.DecisionStateR\x06states\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\tR\x05party\x12\x18\n" +
@@ -2327,9 +2347,10 @@ var file_lacev1_decisions_proto_goTypes = []any{
 	(*ExportResponse)(nil),          // 29: lace.v1.ExportResponse
 	(*durationpb.Duration)(nil),     // 30: google.protobuf.Duration
 	(*Metadata)(nil),                // 31: lace.v1.Metadata
-	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
-	(*AppendRequest)(nil),           // 33: lace.v1.AppendRequest
-	(*AppendResponse)(nil),          // 34: lace.v1.AppendResponse
+	(*TradeLabel)(nil),              // 32: lace.v1.TradeLabel
+	(*timestamppb.Timestamp)(nil),   // 33: google.protobuf.Timestamp
+	(*AppendRequest)(nil),           // 34: lace.v1.AppendRequest
+	(*AppendResponse)(nil),          // 35: lace.v1.AppendResponse
 }
 var file_lacev1_decisions_proto_depIdxs = []int32{
 	3,  // 0: lace.v1.DiscloseRequest.parts:type_name -> lace.v1.Parts
@@ -2338,50 +2359,52 @@ var file_lacev1_decisions_proto_depIdxs = []int32{
 	31, // 3: lace.v1.CheckDisclosureResponse.metadata:type_name -> lace.v1.Metadata
 	8,  // 4: lace.v1.CheckDisclosureResponse.rule:type_name -> lace.v1.Rule
 	16, // 5: lace.v1.CheckDisclosureResponse.closing:type_name -> lace.v1.MemberVerdict
-	32, // 6: lace.v1.Rule.deadline:type_name -> google.protobuf.Timestamp
-	33, // 7: lace.v1.RecordProposalRequest.record:type_name -> lace.v1.AppendRequest
-	8,  // 8: lace.v1.RecordProposalRequest.rule:type_name -> lace.v1.Rule
-	3,  // 9: lace.v1.RecordProposalRequest.parts:type_name -> lace.v1.Parts
-	34, // 10: lace.v1.RecordProposalResponse.receipt:type_name -> lace.v1.AppendResponse
-	11, // 11: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
-	0,  // 12: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
-	33, // 13: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
-	30, // 14: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
-	8,  // 15: lace.v1.RecordVerdictRequest.rule:type_name -> lace.v1.Rule
-	3,  // 16: lace.v1.RecordVerdictRequest.parts:type_name -> lace.v1.Parts
-	34, // 17: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
-	11, // 18: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
-	30, // 19: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
-	16, // 20: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
-	1,  // 21: lace.v1.ListVerdictsResponse.state:type_name -> lace.v1.DecisionState
-	0,  // 22: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
-	32, // 23: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
-	1,  // 24: lace.v1.Decision.state:type_name -> lace.v1.DecisionState
-	8,  // 25: lace.v1.Decision.rule:type_name -> lace.v1.Rule
-	16, // 26: lace.v1.Decision.verdicts:type_name -> lace.v1.MemberVerdict
-	30, // 27: lace.v1.ImportDecisionRequest.wait:type_name -> google.protobuf.Duration
-	17, // 28: lace.v1.ImportDecisionResponse.decision:type_name -> lace.v1.Decision
-	11, // 29: lace.v1.GetDecisionRequest.proposal:type_name -> lace.v1.Proposal
-	30, // 30: lace.v1.GetDecisionRequest.wait:type_name -> google.protobuf.Duration
-	17, // 31: lace.v1.GetDecisionResponse.decision:type_name -> lace.v1.Decision
-	1,  // 32: lace.v1.DecisionFilter.states:type_name -> lace.v1.DecisionState
-	22, // 33: lace.v1.ListDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
-	17, // 34: lace.v1.ListDecisionsResponse.decisions:type_name -> lace.v1.Decision
-	22, // 35: lace.v1.WatchDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
-	27, // 36: lace.v1.WatchDecisionsResponse.changes:type_name -> lace.v1.DecisionChange
-	2,  // 37: lace.v1.DecisionChange.kind:type_name -> lace.v1.ChangeKind
-	17, // 38: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
-	16, // 39: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
-	1,  // 40: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
-	11, // 41: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
-	3,  // 42: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
-	32, // 43: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
-	32, // 44: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	32, // 6: lace.v1.CheckDisclosureResponse.trade:type_name -> lace.v1.TradeLabel
+	33, // 7: lace.v1.Rule.deadline:type_name -> google.protobuf.Timestamp
+	34, // 8: lace.v1.RecordProposalRequest.record:type_name -> lace.v1.AppendRequest
+	8,  // 9: lace.v1.RecordProposalRequest.rule:type_name -> lace.v1.Rule
+	3,  // 10: lace.v1.RecordProposalRequest.parts:type_name -> lace.v1.Parts
+	35, // 11: lace.v1.RecordProposalResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 12: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
+	0,  // 13: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
+	34, // 14: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
+	30, // 15: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
+	8,  // 16: lace.v1.RecordVerdictRequest.rule:type_name -> lace.v1.Rule
+	3,  // 17: lace.v1.RecordVerdictRequest.parts:type_name -> lace.v1.Parts
+	35, // 18: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 19: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 20: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
+	16, // 21: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
+	1,  // 22: lace.v1.ListVerdictsResponse.state:type_name -> lace.v1.DecisionState
+	0,  // 23: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
+	33, // 24: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
+	1,  // 25: lace.v1.Decision.state:type_name -> lace.v1.DecisionState
+	8,  // 26: lace.v1.Decision.rule:type_name -> lace.v1.Rule
+	16, // 27: lace.v1.Decision.verdicts:type_name -> lace.v1.MemberVerdict
+	30, // 28: lace.v1.ImportDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 29: lace.v1.ImportDecisionResponse.decision:type_name -> lace.v1.Decision
+	11, // 30: lace.v1.GetDecisionRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 31: lace.v1.GetDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 32: lace.v1.GetDecisionResponse.decision:type_name -> lace.v1.Decision
+	32, // 33: lace.v1.GetDecisionResponse.trade:type_name -> lace.v1.TradeLabel
+	1,  // 34: lace.v1.DecisionFilter.states:type_name -> lace.v1.DecisionState
+	22, // 35: lace.v1.ListDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	17, // 36: lace.v1.ListDecisionsResponse.decisions:type_name -> lace.v1.Decision
+	22, // 37: lace.v1.WatchDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	27, // 38: lace.v1.WatchDecisionsResponse.changes:type_name -> lace.v1.DecisionChange
+	2,  // 39: lace.v1.DecisionChange.kind:type_name -> lace.v1.ChangeKind
+	17, // 40: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
+	16, // 41: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
+	1,  // 42: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
+	11, // 43: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
+	3,  // 44: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
+	33, // 45: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
+	33, // 46: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }
@@ -2389,6 +2412,7 @@ func file_lacev1_decisions_proto_init() {
 	if File_lacev1_decisions_proto != nil {
 		return
 	}
+	file_lacev1_inbox_proto_init()
 	file_lacev1_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

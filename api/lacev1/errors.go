@@ -38,7 +38,8 @@ const CheckContinuesHint = "the same call continues it at this node"
 func ReportsSubmission(procedure string) bool {
 	switch procedure {
 	case LaceServiceRecordProposalProcedure, LaceServiceImportDecisionProcedure, LaceServiceRecordVerdictProcedure,
-		LaceServiceEraseProcedure, LaceServiceSubmitUpdateProcedure, LaceServiceRotateSigningKeyProcedure:
+		LaceServiceEraseProcedure, LaceServiceSubmitUpdateProcedure, LaceServiceRotateSigningKeyProcedure,
+		LaceServiceSubmitTradeProcedure:
 		return true
 	}
 	return false

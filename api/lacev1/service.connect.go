@@ -68,6 +68,16 @@ const (
 	LaceServiceListVerdictsProcedure = "/lace.v1.LaceService/ListVerdicts"
 	// LaceServiceExportProcedure is the procedure name of the LaceService's Export RPC.
 	LaceServiceExportProcedure = "/lace.v1.LaceService/Export"
+	// LaceServiceEnableInboxProcedure is the procedure name of the LaceService's EnableInbox RPC.
+	LaceServiceEnableInboxProcedure = "/lace.v1.LaceService/EnableInbox"
+	// LaceServiceSubmitTradeProcedure is the procedure name of the LaceService's SubmitTrade RPC.
+	LaceServiceSubmitTradeProcedure = "/lace.v1.LaceService/SubmitTrade"
+	// LaceServiceOpenProposalProcedure is the procedure name of the LaceService's OpenProposal RPC.
+	LaceServiceOpenProposalProcedure = "/lace.v1.LaceService/OpenProposal"
+	// LaceServiceListInboxProcedure is the procedure name of the LaceService's ListInbox RPC.
+	LaceServiceListInboxProcedure = "/lace.v1.LaceService/ListInbox"
+	// LaceServiceWatchInboxProcedure is the procedure name of the LaceService's WatchInbox RPC.
+	LaceServiceWatchInboxProcedure = "/lace.v1.LaceService/WatchInbox"
 	// LaceServiceGetStatusProcedure is the procedure name of the LaceService's GetStatus RPC.
 	LaceServiceGetStatusProcedure = "/lace.v1.LaceService/GetStatus"
 	// LaceServiceGetRosterProcedure is the procedure name of the LaceService's GetRoster RPC.
@@ -246,6 +256,41 @@ var (
 			Procedure:  LaceServiceExportProcedure,
 		}
 	})
+	laceServiceEnableInboxSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("EnableInbox"),
+			Procedure:  LaceServiceEnableInboxProcedure,
+		}
+	})
+	laceServiceSubmitTradeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("SubmitTrade"),
+			Procedure:  LaceServiceSubmitTradeProcedure,
+		}
+	})
+	laceServiceOpenProposalSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("OpenProposal"),
+			Procedure:  LaceServiceOpenProposalProcedure,
+		}
+	})
+	laceServiceListInboxSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("ListInbox"),
+			Procedure:  LaceServiceListInboxProcedure,
+		}
+	})
+	laceServiceWatchInboxSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("WatchInbox"),
+			Procedure:  LaceServiceWatchInboxProcedure,
+		}
+	})
 	laceServiceGetStatusSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -360,6 +405,18 @@ type LaceServiceClient interface {
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.
 	Export(context.Context, *ExportRequest) (LaceServiceExportClientStream, error)
+	// EnableInbox publishes an inbox key unless the member has one, so that others can address trades to it. The nodes
+	// then rotate and erase the keys. Right: append.
+	EnableInbox(context.Context, *EnableInboxRequest) (*EnableInboxResponse, error)
+	// SubmitTrade takes the next step of a trade: it proposes it, approves the counterparty's proposal of equal terms, or
+	// commits. Repeat it until the state is final; the trade commits at most once. Rights: decide and append.
+	SubmitTrade(context.Context, *SubmitTradeRequest) (*SubmitTradeResponse, error)
+	// OpenProposal returns the disclosure of an addressed proposal, given equal terms. Right: read_content.
+	OpenProposal(context.Context, *OpenProposalRequest) (*OpenProposalResponse, error)
+	// ListInbox returns one page of the open proposals to this member, which include its breaks. Right: read_content.
+	ListInbox(context.Context, *ListInboxRequest) (*ListInboxResponse, error)
+	// WatchInbox streams those proposals, each at least once. Right: read_content.
+	WatchInbox(context.Context, *WatchInboxRequest) (LaceServiceWatchInboxClientStream, error)
 	// GetStatus describes the node that answers. Right: read_headers.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetRoster returns the members and the roster updates. Right: read_headers.
@@ -504,6 +561,26 @@ func (s LaceServiceExportClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LaceServiceWatchInboxClientStream is the client stream for the LaceService's WatchInbox RPC.
+type LaceServiceWatchInboxClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LaceServiceWatchInboxClientStream) Receive() (*WatchInboxResponse, error) {
+	var res WatchInboxResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LaceServiceWatchInboxClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LaceServiceHandler is an implementation of the lace.v1.LaceService service.
 type LaceServiceHandler interface {
 	// Append adds one record to the own chain and returns once it is durable on two nodes. Right: append.
@@ -553,6 +630,18 @@ type LaceServiceHandler interface {
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.
 	Export(context.Context, *ExportRequest, LaceServiceExportServerStream) error
+	// EnableInbox publishes an inbox key unless the member has one, so that others can address trades to it. The nodes
+	// then rotate and erase the keys. Right: append.
+	EnableInbox(context.Context, *EnableInboxRequest) (*EnableInboxResponse, error)
+	// SubmitTrade takes the next step of a trade: it proposes it, approves the counterparty's proposal of equal terms, or
+	// commits. Repeat it until the state is final; the trade commits at most once. Rights: decide and append.
+	SubmitTrade(context.Context, *SubmitTradeRequest) (*SubmitTradeResponse, error)
+	// OpenProposal returns the disclosure of an addressed proposal, given equal terms. Right: read_content.
+	OpenProposal(context.Context, *OpenProposalRequest) (*OpenProposalResponse, error)
+	// ListInbox returns one page of the open proposals to this member, which include its breaks. Right: read_content.
+	ListInbox(context.Context, *ListInboxRequest) (*ListInboxResponse, error)
+	// WatchInbox streams those proposals, each at least once. Right: read_content.
+	WatchInbox(context.Context, *WatchInboxRequest, LaceServiceWatchInboxServerStream) error
 	// GetStatus describes the node that answers. Right: read_headers.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetRoster returns the members and the roster updates. Right: read_headers.
@@ -599,6 +688,11 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceRecordVerdictSpec(), Handler: adapter.recordVerdict},
 		connect.Method{Spec: laceServiceListVerdictsSpec(), Handler: adapter.listVerdicts},
 		connect.Method{Spec: laceServiceExportSpec(), Handler: adapter.export},
+		connect.Method{Spec: laceServiceEnableInboxSpec(), Handler: adapter.enableInbox},
+		connect.Method{Spec: laceServiceSubmitTradeSpec(), Handler: adapter.submitTrade},
+		connect.Method{Spec: laceServiceOpenProposalSpec(), Handler: adapter.openProposal},
+		connect.Method{Spec: laceServiceListInboxSpec(), Handler: adapter.listInbox},
+		connect.Method{Spec: laceServiceWatchInboxSpec(), Handler: adapter.watchInbox},
 		connect.Method{Spec: laceServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: laceServiceGetRosterSpec(), Handler: adapter.getRoster},
 		connect.Method{Spec: laceServiceListEvidenceSpec(), Handler: adapter.listEvidence},
@@ -697,6 +791,21 @@ func (s LaceServiceExportServerStream) Send(res *ExportResponse) error {
 	return s.stream.Send(res)
 }
 
+// LaceServiceWatchInboxServerStream is the server stream for the LaceService's WatchInbox RPC.
+type LaceServiceWatchInboxServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LaceServiceWatchInboxServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LaceServiceWatchInboxServerStream) Send(res *WatchInboxResponse) error {
+	return s.stream.Send(res)
+}
+
 // UnimplementedLaceServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedLaceServiceHandler struct{}
 
@@ -786,6 +895,26 @@ func (UnimplementedLaceServiceHandler) ListVerdicts(context.Context, *ListVerdic
 
 func (UnimplementedLaceServiceHandler) Export(context.Context, *ExportRequest, LaceServiceExportServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.Export is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) EnableInbox(context.Context, *EnableInboxRequest) (*EnableInboxResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.EnableInbox is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) SubmitTrade(context.Context, *SubmitTradeRequest) (*SubmitTradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.SubmitTrade is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) OpenProposal(context.Context, *OpenProposalRequest) (*OpenProposalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.OpenProposal is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) ListInbox(context.Context, *ListInboxRequest) (*ListInboxResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.ListInbox is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) WatchInbox(context.Context, *WatchInboxRequest, LaceServiceWatchInboxServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.WatchInbox is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
@@ -1002,6 +1131,46 @@ func (c *laceServiceClient) Export(ctx context.Context, req *ExportRequest) (Lac
 		return LaceServiceExportClientStream{}, err
 	}
 	return LaceServiceExportClientStream{stream: stream}, nil
+}
+
+func (c *laceServiceClient) EnableInbox(ctx context.Context, req *EnableInboxRequest) (*EnableInboxResponse, error) {
+	var res EnableInboxResponse
+	if err := c.client.CallUnary(ctx, laceServiceEnableInboxSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) SubmitTrade(ctx context.Context, req *SubmitTradeRequest) (*SubmitTradeResponse, error) {
+	var res SubmitTradeResponse
+	if err := c.client.CallUnary(ctx, laceServiceSubmitTradeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) OpenProposal(ctx context.Context, req *OpenProposalRequest) (*OpenProposalResponse, error) {
+	var res OpenProposalResponse
+	if err := c.client.CallUnary(ctx, laceServiceOpenProposalSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) ListInbox(ctx context.Context, req *ListInboxRequest) (*ListInboxResponse, error) {
+	var res ListInboxResponse
+	if err := c.client.CallUnary(ctx, laceServiceListInboxSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) WatchInbox(ctx context.Context, req *WatchInboxRequest) (LaceServiceWatchInboxClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, laceServiceWatchInboxSpec(), req)
+	if err != nil {
+		return LaceServiceWatchInboxClientStream{}, err
+	}
+	return LaceServiceWatchInboxClientStream{stream: stream}, nil
 }
 
 func (c *laceServiceClient) GetStatus(ctx context.Context, req *GetStatusRequest) (*GetStatusResponse, error) {
@@ -1316,6 +1485,62 @@ func (h laceServiceHandler) export(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	return h.svc.Export(ctx, &req, LaceServiceExportServerStream{stream: stream})
+}
+
+func (h laceServiceHandler) enableInbox(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req EnableInboxRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.EnableInbox(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) submitTrade(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SubmitTradeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SubmitTrade(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) openProposal(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req OpenProposalRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.OpenProposal(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) listInbox(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListInboxRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListInbox(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) watchInbox(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req WatchInboxRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.WatchInbox(ctx, &req, LaceServiceWatchInboxServerStream{stream: stream})
 }
 
 func (h laceServiceHandler) getStatus(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

@@ -24,7 +24,7 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xaa\x12\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x12lacev1/inbox.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\x98\x15\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
@@ -49,7 +49,13 @@ const file_lacev1_service_proto_rawDesc = "" +
 	"\x0eWatchDecisions\x12\x1e.lace.v1.WatchDecisionsRequest\x1a\x1f.lace.v1.WatchDecisionsResponse0\x01\x12N\n" +
 	"\rRecordVerdict\x12\x1d.lace.v1.RecordVerdictRequest\x1a\x1e.lace.v1.RecordVerdictResponse\x12K\n" +
 	"\fListVerdicts\x12\x1c.lace.v1.ListVerdictsRequest\x1a\x1d.lace.v1.ListVerdictsResponse\x12;\n" +
-	"\x06Export\x12\x16.lace.v1.ExportRequest\x1a\x17.lace.v1.ExportResponse0\x01\x12B\n" +
+	"\x06Export\x12\x16.lace.v1.ExportRequest\x1a\x17.lace.v1.ExportResponse0\x01\x12H\n" +
+	"\vEnableInbox\x12\x1b.lace.v1.EnableInboxRequest\x1a\x1c.lace.v1.EnableInboxResponse\x12H\n" +
+	"\vSubmitTrade\x12\x1b.lace.v1.SubmitTradeRequest\x1a\x1c.lace.v1.SubmitTradeResponse\x12K\n" +
+	"\fOpenProposal\x12\x1c.lace.v1.OpenProposalRequest\x1a\x1d.lace.v1.OpenProposalResponse\x12B\n" +
+	"\tListInbox\x12\x19.lace.v1.ListInboxRequest\x1a\x1a.lace.v1.ListInboxResponse\x12G\n" +
+	"\n" +
+	"WatchInbox\x12\x1a.lace.v1.WatchInboxRequest\x1a\x1b.lace.v1.WatchInboxResponse0\x01\x12B\n" +
 	"\tGetStatus\x12\x19.lace.v1.GetStatusRequest\x1a\x1a.lace.v1.GetStatusResponse\x12B\n" +
 	"\tGetRoster\x12\x19.lace.v1.GetRosterRequest\x1a\x1a.lace.v1.GetRosterResponse\x12K\n" +
 	"\fListEvidence\x12\x1c.lace.v1.ListEvidenceRequest\x1a\x1d.lace.v1.ListEvidenceResponse\x12K\n" +
@@ -83,46 +89,56 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*RecordVerdictRequest)(nil),     // 19: lace.v1.RecordVerdictRequest
 	(*ListVerdictsRequest)(nil),      // 20: lace.v1.ListVerdictsRequest
 	(*ExportRequest)(nil),            // 21: lace.v1.ExportRequest
-	(*GetStatusRequest)(nil),         // 22: lace.v1.GetStatusRequest
-	(*GetRosterRequest)(nil),         // 23: lace.v1.GetRosterRequest
-	(*ListEvidenceRequest)(nil),      // 24: lace.v1.ListEvidenceRequest
-	(*SubmitUpdateRequest)(nil),      // 25: lace.v1.SubmitUpdateRequest
-	(*ListAccessLogRequest)(nil),     // 26: lace.v1.ListAccessLogRequest
-	(*OverrideRecoveryRequest)(nil),  // 27: lace.v1.OverrideRecoveryRequest
-	(*ReloadRequest)(nil),            // 28: lace.v1.ReloadRequest
-	(*RotateSigningKeyRequest)(nil),  // 29: lace.v1.RotateSigningKeyRequest
-	(*FinalizeUpgradeRequest)(nil),   // 30: lace.v1.FinalizeUpgradeRequest
-	(*AppendResponse)(nil),           // 31: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 32: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 33: lace.v1.StreamAppendResponse
-	(*GetContentResponse)(nil),       // 34: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 35: lace.v1.EraseResponse
-	(*CountErasableResponse)(nil),    // 36: lace.v1.CountErasableResponse
-	(*GetBlockResponse)(nil),         // 37: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 38: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 39: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 40: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 41: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 42: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 43: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 44: lace.v1.CheckDisclosureResponse
-	(*RecordProposalResponse)(nil),   // 45: lace.v1.RecordProposalResponse
-	(*ImportDecisionResponse)(nil),   // 46: lace.v1.ImportDecisionResponse
-	(*GetDecisionResponse)(nil),      // 47: lace.v1.GetDecisionResponse
-	(*ListDecisionsResponse)(nil),    // 48: lace.v1.ListDecisionsResponse
-	(*WatchDecisionsResponse)(nil),   // 49: lace.v1.WatchDecisionsResponse
-	(*RecordVerdictResponse)(nil),    // 50: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 51: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 52: lace.v1.ExportResponse
-	(*GetStatusResponse)(nil),        // 53: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 54: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 55: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 56: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 57: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 58: lace.v1.OverrideRecoveryResponse
-	(*ReloadResponse)(nil),           // 59: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 60: lace.v1.RotateSigningKeyResponse
-	(*FinalizeUpgradeResponse)(nil),  // 61: lace.v1.FinalizeUpgradeResponse
+	(*EnableInboxRequest)(nil),       // 22: lace.v1.EnableInboxRequest
+	(*SubmitTradeRequest)(nil),       // 23: lace.v1.SubmitTradeRequest
+	(*OpenProposalRequest)(nil),      // 24: lace.v1.OpenProposalRequest
+	(*ListInboxRequest)(nil),         // 25: lace.v1.ListInboxRequest
+	(*WatchInboxRequest)(nil),        // 26: lace.v1.WatchInboxRequest
+	(*GetStatusRequest)(nil),         // 27: lace.v1.GetStatusRequest
+	(*GetRosterRequest)(nil),         // 28: lace.v1.GetRosterRequest
+	(*ListEvidenceRequest)(nil),      // 29: lace.v1.ListEvidenceRequest
+	(*SubmitUpdateRequest)(nil),      // 30: lace.v1.SubmitUpdateRequest
+	(*ListAccessLogRequest)(nil),     // 31: lace.v1.ListAccessLogRequest
+	(*OverrideRecoveryRequest)(nil),  // 32: lace.v1.OverrideRecoveryRequest
+	(*ReloadRequest)(nil),            // 33: lace.v1.ReloadRequest
+	(*RotateSigningKeyRequest)(nil),  // 34: lace.v1.RotateSigningKeyRequest
+	(*FinalizeUpgradeRequest)(nil),   // 35: lace.v1.FinalizeUpgradeRequest
+	(*AppendResponse)(nil),           // 36: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 37: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 38: lace.v1.StreamAppendResponse
+	(*GetContentResponse)(nil),       // 39: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 40: lace.v1.EraseResponse
+	(*CountErasableResponse)(nil),    // 41: lace.v1.CountErasableResponse
+	(*GetBlockResponse)(nil),         // 42: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 43: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 44: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 45: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 46: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 47: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 48: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 49: lace.v1.CheckDisclosureResponse
+	(*RecordProposalResponse)(nil),   // 50: lace.v1.RecordProposalResponse
+	(*ImportDecisionResponse)(nil),   // 51: lace.v1.ImportDecisionResponse
+	(*GetDecisionResponse)(nil),      // 52: lace.v1.GetDecisionResponse
+	(*ListDecisionsResponse)(nil),    // 53: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsResponse)(nil),   // 54: lace.v1.WatchDecisionsResponse
+	(*RecordVerdictResponse)(nil),    // 55: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 56: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 57: lace.v1.ExportResponse
+	(*EnableInboxResponse)(nil),      // 58: lace.v1.EnableInboxResponse
+	(*SubmitTradeResponse)(nil),      // 59: lace.v1.SubmitTradeResponse
+	(*OpenProposalResponse)(nil),     // 60: lace.v1.OpenProposalResponse
+	(*ListInboxResponse)(nil),        // 61: lace.v1.ListInboxResponse
+	(*WatchInboxResponse)(nil),       // 62: lace.v1.WatchInboxResponse
+	(*GetStatusResponse)(nil),        // 63: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 64: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 65: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 66: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 67: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 68: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 69: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 70: lace.v1.RotateSigningKeyResponse
+	(*FinalizeUpgradeResponse)(nil),  // 71: lace.v1.FinalizeUpgradeResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
@@ -147,48 +163,58 @@ var file_lacev1_service_proto_depIdxs = []int32{
 	19, // 19: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
 	20, // 20: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
 	21, // 21: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
-	22, // 22: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
-	23, // 23: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
-	24, // 24: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
-	25, // 25: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
-	26, // 26: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
-	27, // 27: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
-	28, // 28: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
-	29, // 29: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	30, // 30: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
-	31, // 31: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	32, // 32: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	33, // 33: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	34, // 34: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	35, // 35: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	36, // 36: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
-	37, // 37: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	38, // 38: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	39, // 39: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	40, // 40: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	41, // 41: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	42, // 42: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	43, // 43: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	44, // 44: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	45, // 45: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
-	46, // 46: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
-	47, // 47: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
-	48, // 48: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
-	49, // 49: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
-	50, // 50: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	51, // 51: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	52, // 52: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	53, // 53: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	54, // 54: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	55, // 55: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	56, // 56: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	57, // 57: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	58, // 58: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	59, // 59: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	60, // 60: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	61, // 61: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
-	31, // [31:62] is the sub-list for method output_type
-	0,  // [0:31] is the sub-list for method input_type
+	22, // 22: lace.v1.LaceService.EnableInbox:input_type -> lace.v1.EnableInboxRequest
+	23, // 23: lace.v1.LaceService.SubmitTrade:input_type -> lace.v1.SubmitTradeRequest
+	24, // 24: lace.v1.LaceService.OpenProposal:input_type -> lace.v1.OpenProposalRequest
+	25, // 25: lace.v1.LaceService.ListInbox:input_type -> lace.v1.ListInboxRequest
+	26, // 26: lace.v1.LaceService.WatchInbox:input_type -> lace.v1.WatchInboxRequest
+	27, // 27: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
+	28, // 28: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
+	29, // 29: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
+	30, // 30: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
+	31, // 31: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
+	32, // 32: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
+	33, // 33: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
+	34, // 34: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
+	35, // 35: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
+	36, // 36: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	37, // 37: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	38, // 38: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	39, // 39: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	40, // 40: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	41, // 41: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
+	42, // 42: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	43, // 43: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	44, // 44: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	45, // 45: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	46, // 46: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	47, // 47: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	48, // 48: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	49, // 49: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	50, // 50: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
+	51, // 51: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
+	52, // 52: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
+	53, // 53: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
+	54, // 54: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
+	55, // 55: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	56, // 56: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	57, // 57: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	58, // 58: lace.v1.LaceService.EnableInbox:output_type -> lace.v1.EnableInboxResponse
+	59, // 59: lace.v1.LaceService.SubmitTrade:output_type -> lace.v1.SubmitTradeResponse
+	60, // 60: lace.v1.LaceService.OpenProposal:output_type -> lace.v1.OpenProposalResponse
+	61, // 61: lace.v1.LaceService.ListInbox:output_type -> lace.v1.ListInboxResponse
+	62, // 62: lace.v1.LaceService.WatchInbox:output_type -> lace.v1.WatchInboxResponse
+	63, // 63: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	64, // 64: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	65, // 65: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	66, // 66: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	67, // 67: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	68, // 68: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	69, // 69: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	70, // 70: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	71, // 71: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
+	36, // [36:72] is the sub-list for method output_type
+	0,  // [0:36] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -202,6 +228,7 @@ func file_lacev1_service_proto_init() {
 	file_lacev1_admin_proto_init()
 	file_lacev1_blocks_proto_init()
 	file_lacev1_decisions_proto_init()
+	file_lacev1_inbox_proto_init()
 	file_lacev1_records_proto_init()
 	file_lacev1_status_proto_init()
 	type x struct{}

@@ -7,13 +7,22 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/salvora/blocklace/settlement"
 )
+
+// booking is a payment whose trade is committed.
+type booking struct {
+	Reference  string `json:"reference"`
+	DecisionID string `json:"decision_id"`
+	settlement.Payment
+}
 
 // transaction is one line of the ledger. A real application would update its accounts and the
 // cursor in one database transaction.
 type transaction struct {
-	Booked []*order `json:"booked"`
-	Cursor string   `json:"cursor"`
+	Booked []*booking `json:"booked"`
+	Cursor string     `json:"cursor"`
 }
 
 type ledger struct{ *os.File }

@@ -164,6 +164,7 @@ func newDecisionShowCommand(env *environment) *cobra.Command {
 				fmt.Fprintf(w, "id\t%s\nproposer\t%s\nstate\t%s\n", shown.GetId(), shown.GetProposerName(), formatState(shown))
 				writeSuperseded(w, shown.GetSupersedes())
 				writeRule(w, shown.GetRule())
+				writeTradeLabel(w, response.GetTrade())
 				if awaited := shown.GetAwaitedNames(); len(awaited) > 0 {
 					fmt.Fprintf(w, "awaits\t%s\n", strings.Join(awaited, ", "))
 				}
@@ -228,6 +229,12 @@ func writeVerdicts(w io.Writer, verdicts []*lacev1.MemberVerdict) {
 func writeSuperseded(w io.Writer, id string) {
 	if id != "" {
 		fmt.Fprintf(w, "supersedes\t%s\n", id)
+	}
+}
+
+func writeTradeLabel(w io.Writer, trade *lacev1.TradeLabel) {
+	if trade != nil {
+		fmt.Fprintf(w, "trade\t%s of kind %q\n", trade.GetReference(), trade.GetKind())
 	}
 }
 

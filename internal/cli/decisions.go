@@ -34,6 +34,7 @@ func newDecisionCommands(env *environment) []*cobra.Command {
 		newVerdictCommand(env, lacev1.Verdict_VERDICT_CANCEL, "cancel ID", "Withdraw an own proposal"),
 		newSupersedeCommand(env),
 		newDecisionsCommand(env),
+		newInboxCommand(env),
 	}
 }
 
@@ -209,6 +210,7 @@ func newReviewCommand(env *environment) *cobra.Command {
 					fmt.Fprintf(w, "closed\t%s in block %s\n", formatVerdict(closing), closing.GetBlockId())
 				}
 				writeRule(w, opened.GetRule())
+				writeTradeLabel(w, opened.GetTrade())
 				if opened.GetParts().GetTerms() {
 					fmt.Fprintf(w, "terms\t%q\n", opened.GetTerms())
 				}

@@ -159,6 +159,9 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 	if report.Supersedes != nil {
 		fmt.Fprintf(w, "supersedes\t%s, as its terms state\n", report.Supersedes)
 	}
+	if trade := report.Trade; trade != nil {
+		fmt.Fprintf(w, "trade\t%s of kind %q\n", trade.Reference, trade.Kind)
+	}
 	if rule := report.Rule; rule != nil {
 		fmt.Fprintf(w, "rule\t%d of %s\n", rule.RequiredApprovals, formatParties(members, rule.Parties))
 		if !rule.Deadline.IsZero() {

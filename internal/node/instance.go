@@ -126,10 +126,11 @@ func (i *instance) startAPI() (err error) {
 		Finalized:     i.Finalized,
 		Calls:         n.calls,
 
-		ReadBackupIndex:      i.readBackupIndex,
-		CheckMeshCertificate: i.checkMeshCertificate,
-		MaxConnections:       n.portLimits.CountConnections(),
-		IsReady:              func() bool { return !hasFailure(n.checkReadiness()) },
+		ReadBackupIndex:       i.readBackupIndex,
+		CheckMeshCertificate:  i.checkMeshCertificate,
+		InboxRotationInterval: n.config.Inbox.RotationInterval.Duration,
+		MaxConnections:        n.portLimits.CountConnections(),
+		IsReady:               func() bool { return !hasFailure(n.checkReadiness()) },
 		WriteBackup: backup.Source{
 			Core: i.Core, Self: n.setup.Load().Self, FS: n.options.FS, DataDirectory: n.directory.Path,
 			CoreCount: coreCount,

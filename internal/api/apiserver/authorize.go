@@ -82,6 +82,14 @@ var policies = map[string]policy{
 	lacev1.LaceServiceFinalizeUpgradeProcedure:  {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer, class: admission.Urgent},
 
+	lacev1.LaceServiceEnableInboxProcedure:  {right: auth.Append, needs: stateRecovered, class: admission.Decision},
+	lacev1.LaceServiceSubmitTradeProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Decision},
+	lacev1.LaceServiceOpenProposalProcedure: {right: auth.ReadContent, needs: stateRecovered},
+	lacev1.LaceServiceListInboxProcedure:    {right: auth.ReadContent, needs: stateCurrent, showsDocuments: true},
+	lacev1.LaceServiceWatchInboxProcedure: {
+		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
+	},
+
 	lacev1.BackupPath: {right: auth.Administer}, // and auth.ReadContent
 
 	healthv1.HealthCheckProcedure: {class: admission.Anonymous, readsNoFile: true},

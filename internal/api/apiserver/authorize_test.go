@@ -33,9 +33,9 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 	f := newFixture(t)
 	expectedRights := map[protoreflect.Name]auth.Right{}
 	for right, names := range map[auth.Right][]protoreflect.Name{
-		auth.Append:      {"Append", "BatchAppend", "StreamAppend", "RecordProposal", "ImportDecision"},
-		auth.Decide:      {"RecordVerdict"},
-		auth.ReadContent: {"GetContent", "Disclose", "ListDecisions", "WatchDecisions"},
+		auth.Append:      {"Append", "BatchAppend", "StreamAppend", "RecordProposal", "ImportDecision", "EnableInbox"},
+		auth.Decide:      {"RecordVerdict", "SubmitTrade"},
+		auth.ReadContent: {"GetContent", "Disclose", "ListDecisions", "WatchDecisions", "OpenProposal", "ListInbox", "WatchInbox"},
 		auth.Erase:       {"Erase", "CountErasable"},
 		auth.Administer: {
 			"SubmitUpdate", "ListAccessLog", "OverrideRecovery", "Reload", "RotateSigningKey", "FinalizeUpgrade",
@@ -63,7 +63,9 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		)
 		// An empty ListVerdicts or GetDecision has no disclosure, and so needs read_content too.
 		err := f.callOverGRPC(method, "Bearer "+f.addToken(right))
-		if connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" && name != "GetDecision" {
+		if name == "SubmitTrade" {
+			f.expectCode("SubmitTrade without the right append", err, connect.CodePermissionDenied)
+		} else if connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" && name != "GetDecision" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
 		}
 	}

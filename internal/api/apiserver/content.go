@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/inbox"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -40,7 +41,9 @@ func (s *recordService) GetContent(
 		return response, nil
 	}
 	response.Metadata = describeMetadata(content.Metadata)
-	response.Terms, response.Payload = content.Record.Terms.Content, content.Record.Payload.Content
+	if response.Terms = content.Record.Terms.Content; !inbox.IsKeyRecord(content.Tags) {
+		response.Payload = content.Record.Payload.Content
+	}
 	if envelope, err := decision.DecodeEnvelope(id.Creator, response.GetTerms()); err == nil {
 		response.Terms = envelope.Terms
 	}

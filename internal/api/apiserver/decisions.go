@@ -81,7 +81,9 @@ func (s *decisionService) GetDecision(
 			return err
 		})
 	}
-	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
+	return &lacev1.GetDecisionResponse{
+		Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms, Trade: s.describeTrade(proposal.Proposal),
+	}, err
 }
 
 // decisionFilter is the filter of one list or watch.

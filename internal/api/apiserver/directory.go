@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/api/matching"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
@@ -33,6 +34,10 @@ func CheckDirectory(directory string) (problems []string, _ error) {
 	states := filepath.Join(directory, decisionDirectoryName)
 	if err := decisions.CheckDatabase(vfs.Default, states); err != nil {
 		problems = append(problems, states+": "+err.Error())
+	}
+	snapshot := filepath.Join(directory, inboxDirectoryName)
+	if err := matching.CheckSnapshot(vfs.Default, snapshot); err != nil {
+		problems = append(problems, snapshot+": "+err.Error())
 	}
 	return problems, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/inbox"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -104,6 +105,7 @@ func (s *decisionService) CheckDisclosure(
 			return nil, newInvalidArgument("disclosure: %v", err)
 		}
 		response.Terms, response.Rule = proposal.Terms, s.getStanding().describeRule(proposal.Rule)
+		response.Trade = s.describeTrade(proposal)
 		if proposal.Supersedes != nil {
 			response.Supersedes = proposal.Supersedes.String()
 		}
@@ -170,7 +172,7 @@ func (s *decisionService) readDisclosable(
 	return content, err
 }
 
-// discloseContent opens those of parts that an available or erased record still has.
+// discloseContent opens those of parts that an available or erased record still has, but never an inbox key.
 func discloseContent(content *sequencer.Content, parts []block.Part) *block.Disclosure {
 	disclosure := &block.Disclosure{Block: content.ID, Digests: content.Digests}
 	open := func(part block.Part, opening block.Opening) *block.Opening {
@@ -184,7 +186,9 @@ func discloseContent(content *sequencer.Content, parts []block.Part) *block.Disc
 	}
 	disclosure.Metadata = open(block.PartMetadata, content.Record.Metadata)
 	disclosure.Terms = open(block.PartTerms, content.Record.Terms)
-	disclosure.Payload = open(block.PartPayload, content.Record.Payload)
+	if !inbox.IsKeyRecord(content.Tags) {
+		disclosure.Payload = open(block.PartPayload, content.Record.Payload)
+	}
 	return disclosure
 }
 

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -20,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/api/matching"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/base/protocol"
@@ -88,7 +90,7 @@ type Options struct {
 	Tokens    *auth.Authenticator
 	// FS holds Directory; the default is the operating system's.
 	FS vfs.FS
-	// Directory holds the access log in access/ and rebuildable indexes in references/ and decisions/.
+	// Directory holds the access log in access/ and rebuildable indexes in references/, decisions/ and inbox/.
 	Directory string
 	Logger    *slog.Logger
 	// Space bounds the access log and the indexes on a full disk. It may be nil.
@@ -107,6 +109,8 @@ type Options struct {
 	Calls CallDurations
 	// Finalized may be nil.
 	Finalized *protocol.Finalized
+	// InboxRotationInterval is matching.Options.RotationInterval, or 0 for the default.
+	InboxRotationInterval time.Duration
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
 	// ReadBackupIndex returns the argument of Sequencer.RecoverFromSurvivor. It may be nil.
@@ -129,6 +133,7 @@ type backend struct {
 	accessLog  *accesslog.Log
 	references *refindex.Index
 	decisions  *decisions.Service
+	inbox      *matching.Service
 	returning  returningCallers
 	feed       sharedFeed
 }
@@ -150,6 +155,7 @@ type services struct {
 	*recordService
 	*blockService
 	*decisionService
+	*inboxService
 	*adminService
 }
 
@@ -191,8 +197,10 @@ func New(options Options) (*Server, error) {
 		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
 		IsUpgradeFinalized: shared.isUpgradeFinalized,
 	})
+	shared.inbox = shared.startInbox()
 	records := &recordService{shared}
-	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}
+	decider := &decisionService{records}
+	handler := services{records, &blockService{shared}, decider, &inboxService{decider}, &adminService{shared}}
 	s := &Server{backend: shared, admission: admission.NewController(options.MaxConnections), routes: http.NewServeMux()}
 	s.admission.IsOverloaded = options.Replica.IsOverloaded
 
@@ -256,6 +264,7 @@ func (s *Server) CheckAccessLog() error { return s.backend.accessLog.CheckStall(
 // Close ends the calls in progress and waits for them. Call it once, before closing the store.
 func (s *Server) Close() error {
 	s.admission.Close()
+	s.backend.inbox.Close()
 	s.backend.decisions.Close()
 	return errors.Join(s.backend.references.Close(), s.backend.accessLog.Close())
 }

@@ -121,8 +121,8 @@ func (d *Decision) ReleasesTrade(member block.MemberID) bool {
 	return d.State == decision.Cancelled || d.GetVerdict(member) == block.VerdictReject
 }
 
-// identifyTrade reports false unless proposal is that of a trade of this member.
-func (s *Service) identifyTrade(proposal *decision.Proposal) (_ TradeID, isOwnTrade bool) {
+// IdentifyTrade reports false unless proposal is that of a trade of this member.
+func (s *Service) IdentifyTrade(proposal *decision.Proposal) (_ TradeID, isOwnTrade bool) {
 	if proposal.Trade == nil || !proposal.MayAnswer(s.self) {
 		return TradeID{}, false
 	}
@@ -137,7 +137,7 @@ func (s *Service) identifyTrade(proposal *decision.Proposal) (_ TradeID, isOwnTr
 // holds that trade, it returns the key of that decision's record, with which an append conflicts.
 func (s *Service) selectKey(ctx context.Context, prefix string, proposal *decision.Proposal) (string, error) {
 	key, err := s.chain.selectKey(ctx, prefix, proposal.ID, proposal.TermsSalt)
-	trade, isOwnTrade := s.identifyTrade(proposal)
+	trade, isOwnTrade := s.IdentifyTrade(proposal)
 	if err != nil || !isOwnTrade || prefix != keepingKeyPrefix {
 		return key, err
 	}

@@ -53,6 +53,12 @@ func (s service) WatchDecisions(
 	return sendAll(s.FollowDecisions(ctx, request), stream.Send)
 }
 
+func (s service) WatchInbox(
+	ctx context.Context, request *lacev1.WatchInboxRequest, stream lacev1.LaceServiceWatchInboxServerStream,
+) error {
+	return sendAll(s.FollowInbox(ctx, request), stream.Send)
+}
+
 func sendAll[T any](responses iter.Seq2[*T, error], send func(*T) error) error {
 	for response, err := range responses {
 		if err == nil {

@@ -28,6 +28,7 @@ type Config struct {
 	Mesh       Mesh       `toml:"mesh"`
 	Signing    Signing    `toml:"signing"`
 	API        API        `toml:"api"`
+	Inbox      Inbox      `toml:"inbox,omitempty"`
 	Monitoring Monitoring `toml:"monitoring"`
 	Log        Log        `toml:"log"`
 }
@@ -92,6 +93,12 @@ type API struct {
 	Key         string `toml:"key"`
 	// Tokens is the path of the file of token hashes and rights.
 	Tokens string `toml:"tokens"`
+}
+
+// Inbox configures the keys to which other members address trades.
+type Inbox struct {
+	// RotationInterval is how long a key is the newest, and how long it is kept afterwards; 0 selects the default.
+	RotationInterval Duration `toml:"rotation_interval,omitempty"`
 }
 
 // Monitoring configures the unauthenticated plain HTTP listeners.

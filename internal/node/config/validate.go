@@ -16,6 +16,8 @@ import (
 const (
 	nodeCount   = 3
 	maxInterval = 2 * time.Second
+	// maxRotationInterval bounds how long an inbox key can rebuild an erased salt.
+	maxRotationInterval = 90 * 24 * time.Hour
 )
 
 // problemList collects every problem of a file, so that one run reports them all.
@@ -57,6 +59,10 @@ func (c *Config) validate() error {
 	c.Archive.validate(&problems)
 	c.Mesh.validate(&problems)
 	problems.checkInterval("signing.publish_interval", c.Signing.PublishInterval)
+	if interval := c.Inbox.RotationInterval.Duration; interval != 0 &&
+		(interval < time.Second || interval > maxRotationInterval) {
+		problems.add("inbox.rotation_interval is %s, expected 1s to %s", interval, maxRotationInterval)
+	}
 	problems.checkAddress("api.listen", c.API.Listen, true)
 	problems.checkAddress("monitoring.listen", c.Monitoring.Listen, false)
 	problems.checkAddress("monitoring.pprof_listen", c.Monitoring.PprofListen, false)

@@ -29,6 +29,9 @@ const failoverTimeout = 3 * time.Second
 var executable string
 
 func TestMain(m *testing.M) {
+	if os.Getenv(captureVariable) != "" {
+		panic(runCapturingNode(os.Args[len(os.Args)-1]))
+	}
 	if os.Getenv(commandVariable) != "" {
 		os.Exit(cli.Main())
 	}

@@ -1,0 +1,98 @@
+package matching
+
+import (
+	"context"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/inbox"
+	"github.com/salvora/blocklace/internal/base/yield"
+	"github.com/salvora/blocklace/internal/graph/blockorder"
+)
+
+// lostProposals caches the own proposals whose records a restore may have lost. The counterparty can have approved
+// one, and then refuses any other of that trade.
+type lostProposals struct {
+	mutex sync.Mutex
+	// keys are those with which the searches were made.
+	keys     *ownKeys
+	searches map[block.MemberID]*lostSearch
+}
+
+// lostSearch is the progress of the search for the lost proposals to one counterparty.
+type lostSearch struct {
+	nextSequence uint64
+	candidates   map[inbox.LabelHash][]candidate
+}
+
+// checkLostBlocksHeld fails while the graph lacks own blocks without a record, since only their tags tell their trades.
+func (s *Service) checkLostBlocksHeld() error {
+	if last := s.keyring.getKeys().lastLostSequence; s.options.View.Head(s.options.Self).Sequence < last {
+		return connect.Errorf(connect.CodeUnavailable,
+			"the node's graph lacks own blocks up to sequence %d, which may hold the trade", last)
+	}
+	return nil
+}
+
+// listLostProposals returns the own proposals of a trade from the first lost block under a live key to the last.
+func (s *Service) listLostProposals(
+	ctx context.Context,
+	counterparty block.MemberID,
+	label inbox.LabelHash,
+) ([]candidate, error) {
+	keys, lost := s.keyring.getKeys(), &s.lost
+	if len(keys.live) == 0 || keys.lastLostSequence < keys.live[0].record.Sequence {
+		return nil, nil
+	}
+	lost.mutex.Lock()
+	defer lost.mutex.Unlock()
+	if lost.keys != keys {
+		lost.keys, lost.searches = keys, map[block.MemberID]*lostSearch{}
+	}
+	search := lost.searches[counterparty]
+	if search == nil {
+		around, err := s.options.Chain.ListLostAround(ctx, keys.live[0].record.Sequence)
+		if err != nil || len(around) == 0 {
+			return nil, err
+		}
+		search = &lostSearch{around[len(around)-1].Sequence, map[inbox.LabelHash][]candidate{}}
+		lost.searches[counterparty] = search
+	}
+	if search.nextSequence <= keys.lastLostSequence {
+		pairs := s.listOutgoing(counterparty, maxPublishedKeys)
+		for search.nextSequence <= keys.lastLostSequence {
+			if err := s.searchOwnRange(ctx, search, pairs); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return search.candidates[label], nil
+}
+
+func (s *Service) searchOwnRange(ctx context.Context, search *lostSearch, pairs []pair) error {
+	yield.ToPoller()
+	stored, err := s.options.View.ReadRangeAt(s.options.Self, search.nextSequence)
+	if err != nil {
+		return err
+	}
+	hashed, err := blockorder.NewRange(s.options.View, stored.Range, stored.Times)
+	if err != nil {
+		return err
+	}
+	for sequence, tags := range stored.RecordTagPairs() {
+		if key := selectAddressed(pairs, (*inbox.Tags)(&tags)); key != nil && sequence >= search.nextSequence {
+			entry := newEntry(hashed, sequence, key)
+			search.candidates[entry.Label] = append(search.candidates[entry.Label], candidate{entry, key})
+		}
+	}
+	search.nextSequence = stored.Last() + 1
+	return ctx.Err()
+}
+
+func (s *Service) listOutgoing(party block.MemberID, keyCount int) []pair {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.follower.directory.listOutgoing(party, keyCount)
+}
