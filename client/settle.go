@@ -48,6 +48,15 @@ func (c *Client) SettleTrades(ctx context.Context, trades iter.Seq[*lacev1.Trade
 	return func(yield func(*TradeUpdate, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		// This also ends the call for a wrong token or an upgrade that is not finalized.
+		_, err := c.EnableInbox(ctx, &lacev1.EnableInboxRequest{})
+		for err != nil && isRetryable(err) && ctxtime.Sleep(ctx, minRetryInterval) {
+			_, err = c.EnableInbox(ctx, &lacev1.EnableInboxRequest{})
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
 		s := &settlement{
 			client: c, events: make(chan func() (*TradeUpdate, error)),
 			byReference: map[string][]*openTrade{}, byDecision: map[string][]*openTrade{},
@@ -235,9 +244,6 @@ func (s *settlement) keepWatching(ctx context.Context, watch func(context.Contex
 }
 
 func (s *settlement) watchInbox(ctx context.Context) error {
-	if _, err := s.client.EnableInbox(ctx, &lacev1.EnableInboxRequest{}); err != nil {
-		return err
-	}
 	for response, err := range s.client.FollowInbox(ctx, &lacev1.WatchInboxRequest{}) {
 		if err != nil {
 			return err

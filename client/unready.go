@@ -17,6 +17,7 @@ import (
 const maxWatchSilence = 3 * lacev1.HeartbeatInterval
 
 var watchProcedures = map[string]bool{
+	lacev1.LaceServiceWatchInboxProcedure:     true,
 	lacev1.LaceServiceWatchBlocksProcedure:    true,
 	lacev1.LaceServiceWatchDecisionsProcedure: true,
 	lacev1.LaceServiceWatchFrontierProcedure:  true,
