@@ -37,27 +37,34 @@ func EnterNamespace() error {
 	return errors.Join(os.Setenv(namespaceVariable, marker), unix.Exec(executable, os.Args, os.Environ()))
 }
 
-// openDevice returns a TUN device that receives the packets for the links' addresses.
-func openDevice() (*os.File, error) {
+// openDevice returns the queues of a TUN device that receives the packets for the links' addresses.
+func openDevice(queueCount int) (queues []*os.File, err error) {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) != 1 {
 		return nil, errors.Join(err, fmt.Errorf("the network namespace has %d interfaces, expected 1", len(interfaces)))
 	}
+	for range queueCount {
+		queue, err := openQueue()
+		if err != nil {
+			return nil, fmt.Errorf("create the device %s: %w", deviceName, err)
+		}
+		queues = append(queues, queue)
+	}
+	return queues, errors.Join(
+		configureDevice(deviceName, setRouterAddress),
+		// The nodes listen on loopback addresses.
+		os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0),
+	)
+}
+
+func openQueue() (*os.File, error) {
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request, _ := unix.NewIfreq(deviceName) // The name is short enough.
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
-	if err == nil {
-		err = errors.Join(
-			configureDevice(deviceName, setRouterAddress),
-			// The nodes listen on loopback addresses.
-			os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0),
-		)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create the device %s: %w", deviceName, err), unix.Close(descriptor))
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	return os.NewFile(uintptr(descriptor), deviceName), nil
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -27,34 +28,58 @@ const (
 // Router is a Proxy that applies a link's conditions to the packets of its TCP connections. So the nodes' own TCP sees
 // the round trip, and recovers from Conditions.LossRate. It cannot inspect a link.
 type Router struct {
-	device *os.File
+	// A write runs the receiver's TCP, so one queue carries only about 50,000 packets/s.
+	queues []*deviceQueue
 	group  sync.WaitGroup
-
-	mutex                     sync.Mutex
-	links                     []*routedLink
-	inFlight                  packetHeap
-	packetCount, droppedCount int
-	// alarm fires when the first of inFlight is due.
-	alarm  *time.Timer
 	closed chan struct{}
+
+	mutex sync.RWMutex
+	links []*routedLink
+}
+
+// PacketCounts describes the packets that the links have been given.
+type PacketCounts struct {
+	TotalCount, DroppedCount int
+	// LateCount counts those that the router has delivered over MaxPunctualDelay after they were due.
+	LateCount int
+}
+
+// MaxPunctualDelay is the router's own delay from which a packet counts as late.
+const MaxPunctualDelay = 5 * time.Millisecond
+
+// deviceQueue is one queue of the TUN device. It delivers the packets of some of the links.
+type deviceQueue struct {
+	file *os.File
+
+	mutex    sync.Mutex
+	inFlight packetHeap
+	counts   PacketCounts
+	// alarm fires when the first of inFlight is due.
+	alarm *time.Timer
 }
 
 type routedLink struct {
 	*Link
 	target netip.Addr
-	// lastDueAt keeps jitter from reordering the packets of a direction. The forward one is first.
+	queue  *deviceQueue
+	// lastDueAt, which queue guards, keeps jitter from reordering the packets of a direction. The forward one is first.
 	lastDueAt [2]time.Time
 }
 
 // StartRouter starts a router without links. The process must have called EnterNamespace.
 func StartRouter() (*Router, error) {
-	device, err := openDevice()
+	const coresPerQueue = 4
+	files, err := openDevice(max(runtime.NumCPU()/coresPerQueue, 2))
 	if err != nil {
 		return nil, fmt.Errorf("start the packet router: %w", err)
 	}
-	r := &Router{device: device, alarm: time.NewTimer(time.Hour), closed: make(chan struct{})}
-	r.group.Go(r.readPackets)
-	r.group.Go(r.deliverPackets)
+	r := &Router{closed: make(chan struct{})}
+	for _, file := range files {
+		queue := &deviceQueue{file: file, alarm: time.NewTimer(time.Hour)}
+		r.queues = append(r.queues, queue)
+		r.group.Go(func() { r.readPackets(file) })
+		r.group.Go(func() { queue.deliverPackets(r.closed) })
+	}
 	return r, nil
 }
 
@@ -67,7 +92,7 @@ func (r *Router) AddLink(link *Link) (string, error) {
 		return "", fmt.Errorf("link %d has the target %q, expected an IPv4 loopback address and at most %d links",
 			len(r.links), link.Target, maxRoutedLinks)
 	}
-	r.links = append(r.links, &routedLink{Link: link, target: target.Addr()})
+	r.links = append(r.links, &routedLink{Link: link, target: target.Addr(), queue: r.queues[len(r.links)%len(r.queues)]})
 	return netip.AddrPortFrom(getLinkAddress(len(r.links)-1, false), target.Port()).String(), nil
 }
 
@@ -80,24 +105,31 @@ func getLinkAddress(index int, isDialer bool) netip.Addr {
 	return netip.AddrFrom4(address)
 }
 
-// CountPackets returns how many packets the links have been given, and how many of them they have dropped.
-func (r *Router) CountPackets() (packetCount, droppedCount int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.packetCount, r.droppedCount
+// CountPackets returns the totals since the start.
+func (r *Router) CountPackets() (counts PacketCounts) {
+	for _, queue := range r.queues {
+		queue.mutex.Lock()
+		counts.TotalCount += queue.counts.TotalCount
+		counts.DroppedCount += queue.counts.DroppedCount
+		counts.LateCount += queue.counts.LateCount
+		queue.mutex.Unlock()
+	}
+	return counts
 }
 
 // Close removes the device and waits for the router's goroutines.
 func (r *Router) Close() {
 	close(r.closed)
-	_ = r.device.Close()
+	for _, queue := range r.queues {
+		_ = queue.file.Close()
+	}
 	r.group.Wait()
 }
 
-func (r *Router) readPackets() {
+func (r *Router) readPackets(file *os.File) {
 	buffer := make(packet, 1<<16)
 	for {
-		count, err := r.device.Read(buffer)
+		count, err := file.Read(buffer)
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
@@ -109,8 +141,8 @@ func (r *Router) readPackets() {
 
 // routePacket readdresses a packet to the other end of its link, and queues or drops it.
 func (r *Router) routePacket(data packet) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	destination := data.getAddress(destinationOffset).As4()
 	index, side := (int(destination[2])<<8|int(destination[3]))-2, int(destination[1]&1)
 	if index < 0 || index >= len(r.links) {
@@ -124,8 +156,11 @@ func (r *Router) routePacket(data packet) {
 	data.setAddress(sourceOffset, getLinkAddress(index, isForward))
 	data.setAddress(destinationOffset, receiver)
 	dueAt, isDropped := schedulePacket(direction.GetConditions(), len(data))
-	if r.packetCount++; isDropped {
-		r.droppedCount++
+	queue := link.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.counts.TotalCount++; isDropped {
+		queue.counts.DroppedCount++
 		return
 	}
 	direction.ByteCount.Add(uint64(len(data)))
@@ -133,8 +168,8 @@ func (r *Router) routePacket(data packet) {
 		dueAt = link.lastDueAt[side].Add(1)
 	}
 	link.lastDueAt[side] = dueAt
-	if heap.Push(&r.inFlight, timedPacket{data, dueAt}); r.inFlight[0].dueAt.Equal(dueAt) {
-		r.alarm.Reset(time.Until(dueAt))
+	if heap.Push(&queue.inFlight, timedPacket{data, dueAt}); queue.inFlight[0].dueAt.Equal(dueAt) {
+		queue.alarm.Reset(time.Until(dueAt))
 	}
 }
 
@@ -148,31 +183,35 @@ func schedulePacket(conditions Conditions, byteCount int) (dueAt time.Time, isDr
 	return conditions.transmit(now, byteCount).Add(conditions.Delay + rand.N(conditions.Jitter+1)), false
 }
 
-func (r *Router) deliverPackets() {
+func (q *deviceQueue) deliverPackets(closed <-chan struct{}) {
 	for {
 		select {
-		case <-r.closed:
+		case <-closed:
 			return
-		case <-r.alarm.C:
+		case <-q.alarm.C:
 		}
-		for data := r.takeDuePacket(); data != nil; data = r.takeDuePacket() {
-			_, _ = r.device.Write(data) // TCP repeats a packet that the kernel refuses.
+		for data := q.takeDuePacket(); data != nil; data = q.takeDuePacket() {
+			_, _ = q.file.Write(data) // TCP repeats a packet that the kernel refuses.
 		}
 	}
 }
 
 // takeDuePacket returns nil, and sets the alarm, if no packet is due.
-func (r *Router) takeDuePacket() packet {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.inFlight) == 0 {
+func (q *deviceQueue) takeDuePacket() packet {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.inFlight) == 0 {
 		return nil
 	}
-	if delay := time.Until(r.inFlight[0].dueAt); delay > 0 {
-		r.alarm.Reset(delay)
+	delay := time.Until(q.inFlight[0].dueAt)
+	if delay > 0 {
+		q.alarm.Reset(delay)
 		return nil
 	}
-	return heap.Pop(&r.inFlight).(timedPacket).data
+	if -delay > MaxPunctualDelay {
+		q.counts.LateCount++
+	}
+	return heap.Pop(&q.inFlight).(timedPacket).data
 }
 
 type timedPacket struct {

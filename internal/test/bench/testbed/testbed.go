@@ -293,8 +293,9 @@ func (b *Testbed) Close() {
 	b.proxy.Close()
 	if b.router != nil {
 		b.router.Close()
-		packetCount, droppedCount := b.router.CountPackets()
-		b.trial.Findings.AddNote("the links dropped %d of %d packets", droppedCount, packetCount)
+		counts := b.router.CountPackets()
+		b.trial.Findings.AddNote("the links dropped %d of %d packets, and delivered %d over %v late",
+			counts.DroppedCount, counts.TotalCount, counts.LateCount, proxy.MaxPunctualDelay)
 	}
 }
 
