@@ -16,7 +16,24 @@ const (
 	latenessPerHold = 4
 	// failoverDelay is how long a neighbor may stay late before the routes leave it.
 	failoverDelay = 500 * time.Millisecond
+	// maxHedgedShare bounds the repeated traffic, which can itself make frames late. The budget holds what hedges of all
+	// creators spend in failoverDelay.
+	maxHedgedShare = 0.15
 )
+
+// hedgeBudget is a leaky bucket of the time for which the creators were hedged, on average.
+type hedgeBudget struct {
+	spent     time.Duration
+	updatedAt time.Time
+	// hedgedCount is the number of creators that have had a hedge since updatedAt.
+	hedgedCount int
+}
+
+func (b *hedgeBudget) update(creatorCount int, now time.Time) {
+	share := float64(b.hedgedCount)/float64(max(creatorCount, 1)) - maxHedgedShare
+	elapsed := min(now.Sub(b.updatedAt).Abs(), time.Minute)
+	b.spent, b.updatedAt = min(max(b.spent+time.Duration(share*float64(elapsed)), 0), 2*failoverDelay), now
+}
 
 // frameSchedule tracks whether a neighbor's frames arrive as its Ticks announce them.
 type frameSchedule struct {
@@ -56,13 +73,13 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 			lateBalance--
 		}
 	}
-	// On congested links, repeated ranges would only lengthen the queues.
-	isCongested := t.isQueueForming(now)
+	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
+	isCongested := lateBalance > 1 || t.isQueueForming(now) || t.isReadingLate()
 	hasHedges := false
 	for _, neighbor := range t.neighbors {
 		frames := &neighbor.frames
 		frames.lateness = neighbor.measureLateness(now)
-		if !neighbor.isSilent && (isCongested || !neighbor.isHedged() && (isLate || lateBalance > 1)) {
+		if !neighbor.isSilent && (isCongested || !neighbor.isHedged() && isLate) {
 			frames.lateness = 0
 		}
 		if frames.lateness > 0 {
@@ -77,12 +94,15 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 			t.recordFailover(neighbor, now)
 		}
 	}
-	if (hasHedges || t.hadHedges) && !t.isEntryRedundant {
+	t.hedges.update(len(t.creators), now)
+	if (hasHedges || t.hedges.hedgedCount > 0) && !t.isEntryRedundant {
+		t.hedges.hedgedCount = 0
 		for index := range t.creators {
-			t.updateHedge(index)
+			if t.updateHedge(index); t.creators[index].secondParent != nil {
+				t.hedges.hedgedCount++
+			}
 		}
 	}
-	t.hadHedges = hasHedges
 }
 
 // recordFailover keeps the routes from returning to a congested link as soon as they have left it idle.
@@ -110,7 +130,7 @@ func (t *Table) updateHedge(index int) {
 	switch parent, hedge := creator.parent, creator.secondParent; {
 	case parent == nil || !parent.isHedged():
 		t.setSecondParent(index, nil)
-	case parent.frames.lateness > 0 && (hedge == nil || hedge.frames.lateness > 0):
+	case parent.frames.lateness > 0 && t.hedges.spent < failoverDelay && (hedge == nil || hedge.frames.lateness > 0):
 		if found := t.findHedge(index); found != nil {
 			t.setSecondParent(index, found)
 			t.HedgeCount++
@@ -121,9 +141,9 @@ func (t *Table) updateHedge(index int) {
 // findHedge returns the peer that would deliver a creator's missing ranges first, or nil if the parent probably will.
 func (t *Table) findHedge(index int) *Neighbor {
 	parent := t.creators[index].parent
-	// TCP repairs a loss in a round trip, and a stall is likely to last as long again as it has.
+	// A stall is likely to last as long again as it has. TCP repairs a loss in a round trip, and a hedge must save half.
 	lateness := int(parent.frames.lateness.Milliseconds())
-	remainingWait := max(lateness, 2*parent.delay)
+	remainingWait := max(lateness, parent.delay)
 	entryDistance := int(parent.routes[index].distance)
 	if !parent.isSibling {
 		entryDistance += parent.delay + hopCost
@@ -137,7 +157,11 @@ func (t *Table) findHedge(index int) *Neighbor {
 		}
 		cost := neighbor.delay + hopCost
 		option := candidate{neighbor: neighbor, distance: int(route.distance) + cost, entry: neighbor.peer}
-		rank := max(option.distance-entryDistance-lateness, neighbor.delay+cost)
+		deliveryTime := neighbor.delay + cost
+		if !neighbor.IsTicking() {
+			deliveryTime += neighbor.delay // An idle link's congestion window takes only the first ranges.
+		}
+		rank := max(option.distance-entryDistance-lateness, deliveryTime)
 		if rank >= remainingWait {
 			continue
 		}

@@ -23,7 +23,7 @@ func TestLateParentIsHedgedOnceAPeerWouldBeFaster(t *testing.T) {
 	f.addPeer("second", 30)
 	f.deliver("parent", 10)
 	f.announceFrame("parent")
-	f.advance(70 * time.Millisecond) // The hedge would take a round trip and a tick.
+	f.advance(90 * time.Millisecond) // The hedge would take a tick, and one and a half round trips of its idle link.
 	f.expectSubscriptions("parent")
 	f.advance(10 * time.Millisecond)
 	f.expectSubscriptions("parent", "second")
@@ -34,7 +34,7 @@ func TestLateParentIsHedgedOnceAPeerWouldBeFaster(t *testing.T) {
 	}
 
 	f.announceFrame("parent")
-	f.advance(20 * time.Millisecond)
+	f.advance(30 * time.Millisecond)
 	f.expectSubscriptions("parent")
 }
 
@@ -50,13 +50,35 @@ func TestLossOnALongLinkIsHedgedAtTheNearestIndependentPeer(t *testing.T) {
 	f.expectSubscriptions("near", "parent")
 }
 
+func TestHedgesTakeABoundedShareOfTheTime(t *testing.T) {
+	f := newFixture(t)
+	f.addPeerAt("parent", 0, 200*time.Millisecond)
+	near := f.addPeer("near", 110)
+	f.deliver("parent", 10)
+	const stepCount = 3000
+	hedgedCount := 0
+	for step := range stepCount {
+		// Punctual frames end each hedge before it becomes a failover.
+		if step%20 == 0 || step%20 > 14 {
+			f.announceFrame("parent")
+		}
+		if f.advance(10 * time.Millisecond); near.isSubscribed {
+			hedgedCount++
+		}
+	}
+	// One of the two creators is the node's own.
+	if share := float64(hedgedCount) / stepCount / 2; share < maxHedgedShare/2 || share > 1.2*maxHedgedShare {
+		t.Errorf("the creators were hedged for %.2f of the time, expected about %v", share, maxHedgedShare)
+	}
+}
+
 func TestLateSiblingIsHedgedOutside(t *testing.T) {
 	f := newFixture(t)
 	f.addNeighbor("entry", network.Peer{Member: selfID, NodeIndex: 1}, 30)
 	f.addPeer("peer", 30)
 	f.deliver("entry", 10)
 	f.announceFrame("entry")
-	f.advance(80 * time.Millisecond)
+	f.advance(100 * time.Millisecond)
 	f.expectSubscriptions("entry", "peer")
 }
 

@@ -67,7 +67,7 @@ type Table struct {
 	gaps                 []advertisedGap // in order of checkAt
 	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
 	areAllRoutesOutdated bool
-	hadHedges            bool // at the last HedgeLateNeighbors
+	hedges               hedgeBudget
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
 	blockedCreators []int
