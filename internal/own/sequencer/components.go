@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -49,7 +50,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.createStorageComponents(options, node, processID)
 	s.createProposalComponents(options, node, keys, processID)
 	s.createConfirmer(options, node, processID)
-	s.createSigningComponents(options, node, keys)
+	s.createSigningComponents(options, node, keys, processID)
 
 	s.appender.onResolved = s.agreement.awaitBatch
 	s.proposer.admitProposal = s.space.admitProposal
@@ -165,10 +166,11 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 	})
 }
 
-func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, keys *keySelector) {
+func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, keys *keySelector, processID uint64) {
 	s.receipts = &receiptSigner{networkID: options.NetworkID, loop: options.Loop, chain: s.chain, keys: keys}
 	s.receipts.slots = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 	s.publisher = &publisher{
+		phase:           publicationPhase{random: rand.New(rand.NewPCG(processID, 0))},
 		networkID:       options.NetworkID,
 		publishInterval: options.PublishInterval,
 		executor:        s.executor,

@@ -52,6 +52,7 @@ type publisher struct {
 	onPublished     func()
 
 	trigger   *eventloop.Trigger
+	phase     publicationPhase
 	isSigning bool
 	// agreedSequence is the last block that may be signed.
 	agreedSequence uint64
@@ -86,7 +87,7 @@ func (p *publisher) reset() {
 
 func (p *publisher) schedule() {
 	if p.mayPublish() && p.agreedSequence > max(p.publishedSequence, p.storeSequence) {
-		p.trigger.SetInterval(cmp.Or(p.publishInterval, p.graph.GetPublishInterval()))
+		p.trigger.SetInterval(cmp.Or(p.publishInterval, p.phase.getSpacing(p.graph.GetPublishInterval())))
 		p.stages.Begin(stagetrace.AppendPublication)
 		p.trigger.Fire()
 	} else if !p.isSigning {
@@ -109,6 +110,7 @@ func (p *publisher) publishBlocks() error {
 		return err
 	}
 	p.isSigning = true
+	p.phase.recordPublication(p.graph.GetPublishInterval(), p.executor.Now())
 	p.publishedSequence = ranges[len(ranges)-1].Last()
 	isBacklogged := p.publishedSequence < p.agreedSequence
 	isStuck := published == storeHead.Sequence && p.stalledTicks >= republishTicks
