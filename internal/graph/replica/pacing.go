@@ -58,7 +58,9 @@ func (r *Replica) GetPublishInterval() time.Duration {
 
 func (p *pacing) initialize(options *Options, now time.Time) {
 	p.baseInterval = options.FlushInterval
-	p.speed = speedControl{getCPULoad: options.GetCPULoad, speed: 1, rangeRate: baseRangeRate, measuredAt: now}
+	p.speed = speedControl{
+		getCPULoad: options.GetCPULoad, ignoresLoad: options.IgnoresLoad, speed: 1, rangeRate: baseRangeRate, measuredAt: now,
+	}
 	if options.GetCPULoad == nil {
 		p.speed.getCPULoad = func() float64 { return 1 }
 	}
@@ -68,7 +70,7 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
-	p.speed.update(p.getDelay() > unloadedDelay || p.isCatchingUp.Load() || table.HasQueues(now), now)
+	p.speed.update(p.getDelay(), p.isCatchingUp.Load() || table.HasQueues(now), now)
 	p.followNeighbors(links)
 	p.setActiveCreators(table.CountActiveCreators())
 }

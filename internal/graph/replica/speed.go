@@ -35,10 +35,11 @@ const (
 
 // speedControl sets a node's speed.
 type speedControl struct {
-	// getCPULoad is Options.GetCPULoad.
-	getCPULoad func() float64
-	speed      float64
-	rangeRate  uint64
+	// getCPULoad and ignoresLoad are those of Options.
+	getCPULoad  func() float64
+	ignoresLoad bool
+	speed       float64
+	rangeRate   uint64
 	// work and rangeCount are the totals since measuredAt.
 	measuredAt time.Time
 	work       time.Duration
@@ -46,13 +47,18 @@ type speedControl struct {
 }
 
 // update adjusts the speed if that is due. isStrained means that the node or its links cannot keep up.
-func (s *speedControl) update(isStrained bool, now time.Time) {
+func (s *speedControl) update(processingDelay time.Duration, isStrained bool, now time.Time) {
 	elapsed := now.Sub(s.measuredAt).Abs()
 	if elapsed < speedInterval {
 		return
 	}
 	load := max(s.getCPULoad(), s.work.Seconds()/elapsed.Seconds()/targetLoopShare)
+	if processingDelay > unloadedDelay {
+		load = max(load, float64(processingDelay)/float64(unloadedDelay))
+	}
 	switch {
+	case s.ignoresLoad:
+		s.speed = maxSpeed
 	case isStrained:
 		s.speed /= 2
 	case load > 1:

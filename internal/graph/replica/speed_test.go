@@ -128,7 +128,7 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 	now := time.Time{}
 	advance := func() {
 		now, control.rangeCount = now.Add(speedInterval), uint64(float64(carriedRate)*speedInterval.Seconds())
-		control.update(false, now)
+		control.update(0, false, now)
 	}
 	if advance(); control.rangeRate != baseRangeRate {
 		t.Errorf("an idle node takes %d ranges per second, expected %d", control.rangeRate, baseRangeRate)

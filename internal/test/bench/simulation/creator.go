@@ -82,7 +82,7 @@ func (c *creator) run(ctx context.Context) {
 	var spreadInterval time.Duration
 	for at := time.Duration(0); at < t.Workload.Duration.Duration() || c.simulation.isDeciding.Load(); {
 		interval := c.simulation.getPublishInterval()
-		if interval > spreadInterval+spreadInterval/4 {
+		if spreadInterval = min(spreadInterval, interval); interval > spreadInterval+spreadInterval/4 {
 			spreadInterval, interval = interval, 1+time.Duration(c.random.Int64N(int64(interval)))
 		}
 		if at += interval; !t.Clock.SleepUntil(ctx, at) {

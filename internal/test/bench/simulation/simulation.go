@@ -103,7 +103,7 @@ func (s *Simulation) openHub() (err error) {
 		Store: s.store, Roster: t.Roster, Self: network.Peer{Member: t.MemberIDs[t.Workload.ListSimulated()[0]]},
 		Verifier: s.verifier, Random: t.Workload.NewRandom("hub"),
 		FlushInterval: s.options.FlushInterval, PackJobLimit: runtime.GOMAXPROCS(0),
-		GetCPULoad:         func() float64 { return 0 },
+		IgnoresLoad:        true,
 		OnFailure:          func(err error) { t.Findings.AddInvalid("the simulated members have stopped: %v", err) },
 		OnMembershipChange: func() {},
 	})
