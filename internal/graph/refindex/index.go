@@ -120,7 +120,7 @@ func Open(options Options) *Index {
 	if err := x.load(); err != nil {
 		x.options.Logger.Warn("opening an index failed and will be retried", "error", err)
 	}
-	x.writer.wakeup = make(chan struct{}, 1)
+	x.writer.wakeup, x.writer.minPacedEntries = make(chan struct{}, 1), pacedMergeEntries
 	x.worker.Go(func() { x.follow(ctx) })
 	x.worker.Go(func() { x.runWriter(ctx) })
 	return x

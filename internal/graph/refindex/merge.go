@@ -2,6 +2,7 @@ package refindex
 
 import (
 	"slices"
+	"time"
 )
 
 const (
@@ -12,18 +13,24 @@ const (
 	// A merge starts beside another only if that one is concurrentMergeFactor times as large. So the number of open merges
 	// is logarithmic too.
 	concurrentMergeFactor = 4
+	// While flushes are less than busyFlushInterval apart, a merge of more than pacedMergeEntries writes pacedMergeFactor
+	// entries for each flushed one. It then ends long before the next of its size, and its CPU time is spread that far.
+	pacedMergeEntries, pacedMergeFactor = 16 << 20, 3
+	busyFlushInterval                   = 5 * time.Second
 )
 
 // merge replaces the consecutive files in sources.
 type merge struct {
 	*fileWriter
 	sources []*sortedFile
+	// dueEntries is how many entries a paced merge may write now.
+	dueEntries int
 }
 
 func startMerge(sources []*sortedFile) (*merge, error) {
 	writer, err := sources[0].directory.createFileWriter(
 		sources[0].first, sources[len(sources)-1].end, &mergedSource{unopened: sources})
-	return &merge{writer, sources}, err
+	return &merge{fileWriter: writer, sources: sources}, err
 }
 
 // selectMerge returns the oldest consecutive files that should be merged beside the open merges, or nil. Merging whenever

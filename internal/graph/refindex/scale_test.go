@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -142,6 +143,33 @@ func TestSmallMergesRunBesideALargeOne(t *testing.T) {
 	}
 	if flushCount < 64 {
 		t.Errorf("the large merge has ended after %d flushes, expected at least 64", flushCount)
+	}
+}
+
+func TestLargeMergeFollowsTheRateOfFlushes(t *testing.T) {
+	index := openSyntheticIndex(t, simdisk.New(0).FS(), "index")
+	index.writer.minPacedEntries = 32 * writeStepEntries
+	for range mergeFactor {
+		index.addFile(6*writeStepEntries, 0)
+	}
+	writeWhileDue := func(flushAge time.Duration) {
+		for index.writer.flushedAt = time.Now().Add(-flushAge); testnetwork.Must(index.write(0)); {
+		}
+	}
+	writeWhileDue(-time.Hour)
+	large, flushCount := index.writer.merges[0], 0
+	for ; slices.Contains(index.writer.merges, large) && flushCount < 100; flushCount++ {
+		index.addFile(writeStepEntries, 0)
+		writeWhileDue(-time.Hour)
+	}
+	if expected := 48/pacedMergeFactor + 1; flushCount != expected {
+		t.Errorf("the large merge has ended after %d flushes, expected %d", flushCount, expected)
+	}
+	for index.writer.minPacedEntries = 0; len(index.writer.merges) == 0; writeWhileDue(-time.Hour) {
+		index.addFile(10, 0)
+	}
+	if writeWhileDue(2 * busyFlushInterval); len(index.writer.merges) > 0 {
+		t.Error("a merge is open without a recent flush, expected it to end")
 	}
 }
 

@@ -32,10 +32,13 @@ type writer struct {
 	mutex   sync.Mutex
 	rebuild *summaryRebuild
 	flush   *fileWriter
-	// merges are open, by descending size. Only the last advances, so that small files never wait for a large merge.
+	// merges are open, by descending size. The last that is due advances, so that small files never wait for a large merge.
 	merges []*merge
-	trim   trim
-	wakeup chan struct{}
+	// minPacedEntries is pacedMergeEntries, except in tests.
+	minPacedEntries uint64
+	flushedAt       time.Time
+	trim            trim
+	wakeup          chan struct{}
 }
 
 func (w *writer) wake() {
@@ -43,6 +46,11 @@ func (w *writer) wake() {
 	case w.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+func (w *writer) isDue(open *merge) bool {
+	return open.dueEntries > 0 || open.created.countEntries() <= w.minPacedEntries ||
+		time.Since(w.flushedAt) > busyFlushInterval
 }
 
 // abort deletes the incomplete files.
@@ -80,6 +88,7 @@ func (x *Index) runWriter(ctx context.Context) {
 		} else if !hasWritten {
 			select {
 			case <-x.writer.wakeup:
+			case <-time.After(busyFlushInterval):
 			case <-ctx.Done():
 			}
 		}
@@ -175,7 +184,10 @@ func (x *Index) flushFrozen(frozen *frozenMemtable) (err error) {
 		if isComplete, err := w.flush.writeEntries(writeStepEntries); !isComplete {
 			return err
 		}
-		files, w.flush = append(slices.Clip(files), w.flush.created), nil
+		files, w.flush, w.flushedAt = append(slices.Clip(files), w.flush.created), nil, time.Now()
+		for _, open := range w.merges {
+			open.dueEntries += pacedMergeFactor * len(frozen.entries)
+		}
 	}
 	if len(files) > len(t.files) || !slices.Equal(frozen.heads, t.savedHeads) {
 		if err := t.writeCheckpoint(t.start, files, frozen.heads, frozen.mainSources); err != nil {
@@ -201,14 +213,19 @@ func (x *Index) mergeFiles() (hasMerged bool, _ error) {
 		}
 		w.merges = append(w.merges, started)
 	}
-	if len(w.merges) == 0 {
+	index := len(w.merges) - 1
+	for index >= 0 && !w.isDue(w.merges[index]) {
+		index--
+	}
+	if index < 0 {
 		return false, nil
 	}
-	smallest := w.merges[len(w.merges)-1]
+	smallest := w.merges[index]
+	smallest.dueEntries = max(smallest.dueEntries, 0) - writeStepEntries
 	if isComplete, err := smallest.writeEntries(writeStepEntries); !isComplete {
 		return true, err
 	}
-	w.merges = slices.Delete(w.merges, len(w.merges)-1, len(w.merges))
+	w.merges = slices.Delete(w.merges, index, index+1)
 	start := slices.Index(t.files, smallest.sources[0])
 	files := slices.Replace(slices.Clone(t.files), start, start+len(smallest.sources), smallest.created)
 	err := t.writeCheckpoint(t.start, files, t.savedHeads, t.savedMainSources)
