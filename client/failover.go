@@ -126,6 +126,7 @@ func (c *Client) followLeaderHint(index uint32) {
 		c.preferred.Store(int32(selected))
 		c.pool.firstIndex.Store(int32(selected))
 	}
+	c.spareLeaderOfReads(int(index), now)
 }
 
 // isRetryable reports whether another node may succeed where one returned err.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -18,6 +19,7 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	// maxConcurrentHedges keeps hedges from multiplying a load that is itself the cause of the delay.
 	maxConcurrentHedges = 64
+	readerMoveInterval  = 250 * time.Millisecond
 	// pageHedgeDelay is added for a full page, and handshakeHedgeDelay while the round trip is unknown.
 	pageHedgeDelay, handshakeHedgeDelay = 50 * time.Millisecond, 100 * time.Millisecond
 )
@@ -37,6 +39,25 @@ var hedgedProcedures = map[string]bool{
 
 func (n *node) getHedgeDelay() time.Duration {
 	return minHedgeDelay + cmp.Or(2*n.liveness.getRoundTrip(), handshakeHedgeDelay)
+}
+
+// spareLeaderOfReads moves the reads to a follower that is about as near, since the appends make the leader the busiest
+// node. A leader that wins a hedged read keeps the reads for up to readerMoveInterval.
+func (c *Client) spareLeaderOfReads(leaderIndex int, now time.Time) {
+	if int(c.reader.Load()) != leaderIndex ||
+		time.Duration(now.UnixNano()-c.readerMovedAt.Load()).Abs() < readerMoveInterval {
+		return
+	}
+	c.readerMovedAt.Store(now.UnixNano())
+	maxDistance := c.nodes[leaderIndex].liveness.getDistance() + minLeaderDistance
+	for step, offset := 0, rand.IntN(clusterSize); step < clusterSize; step++ {
+		index := (offset + step) % clusterSize
+		if follower := c.nodes[index]; index != leaderIndex && !follower.isAvoided(now) && !follower.isOnTrial(now) &&
+			follower.liveness.getDistance() <= maxDistance {
+			c.reader.Store(int32(index))
+			return
+		}
+	}
 }
 
 // attempt is the outcome of a call to one node.

@@ -50,3 +50,14 @@ func TestConcurrentVerdictsAreSpreadOverTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsLeaveTheLeader(t *testing.T) {
+	cluster := startFakeCluster(t)
+	client := cluster.newClient(t, Options{})
+	if _, err := client.Append(t.Context(), &lacev1.AppendRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	if appender, reader := client.preferred.Load(), client.newReadRetrier().index; appender != 0 || reader == 0 {
+		t.Errorf("appends go to node %d and reads to node %d, expected the leader 0 and a follower", appender, reader)
+	}
+}
