@@ -32,7 +32,8 @@ func (f Frontier) HeadsOf(creator MemberID) Frontier {
 
 // AppendEncoding appends the number of IDs and each ID.
 func (f Frontier) AppendEncoding(dst []byte) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(f)))
+	const usualIDBytes = len(MemberID{}) + 5 + len(Hash{})
+	dst = binary.AppendUvarint(slices.Grow(dst, binary.MaxVarintLen64+len(f)*usualIDBytes), uint64(len(f)))
 	for _, id := range f {
 		dst = id.AppendEncoding(dst)
 	}

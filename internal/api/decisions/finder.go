@@ -17,7 +17,7 @@ import (
 const (
 	// maxForkedAnswers limits how often one verdict of one member is listed from its fork branches.
 	maxForkedAnswers = 16
-	// maxCachedSearches is the size of each of the cache's two generations: about 8 MiB.
+	// maxCachedSearches is the size of each of the cache's two generations: about 12 MiB.
 	maxCachedSearches = 32 << 10
 )
 
@@ -38,6 +38,8 @@ type search struct {
 	// The search has covered the index up to end, and the member's main branch up to headSequence.
 	end          refindex.Position
 	headSequence uint64
+	// keys are those of the member's verdicts. A call that waits repeats its search after each block.
+	keys []refindex.Key
 }
 
 type searchKey struct {
@@ -96,7 +98,9 @@ func (f *finder) find(
 		if outdated[cached.end] == nil {
 			outdated[cached.end] = map[block.MemberID]*search{}
 		}
-		outdated[cached.end][member] = &search{answers: slices.Clip(cached.answers), headSequence: headSequence}
+		outdated[cached.end][member] = &search{
+			answers: slices.Clip(cached.answers), headSequence: headSequence, keys: cached.keys,
+		}
 	}
 	for since, searches := range outdated {
 		if err := f.continueSearches(ctx, proposal, searches, since); err != nil {
@@ -117,12 +121,25 @@ func (f *finder) continueSearches(
 	since refindex.Position,
 ) error {
 	unfinished := maps.Clone(searches)
+	var keyless []block.MemberID
+	for member, result := range searches {
+		if result.keys == nil {
+			keyless = append(keyless, member)
+		}
+	}
+	for _, key := range listTagKeys(proposal, keyless) {
+		result := searches[key.GetMember()]
+		result.keys = append(result.keys, key)
+	}
 	// Without a fork, a member's further blocks all follow its first verdict.
 	isAnswered := func(member block.MemberID, result *search) bool {
 		return len(result.answers) > 0 && !f.view.HasForks(member)
 	}
 	for page := (refindex.TagPage{End: since, HasMore: true}); page.HasMore && len(unfinished) > 0; {
-		keys := listTagKeys(proposal, slices.Collect(maps.Keys(unfinished)))
+		keys := make([]refindex.Key, 0, 2*len(unfinished)+1)
+		for _, result := range unfinished {
+			keys = append(keys, result.keys...)
+		}
 		var err error
 		if page, err = f.index.FindTags(ctx, keys, page.End); err != nil {
 			return err
@@ -137,7 +154,7 @@ func (f *finder) continueSearches(
 		}
 		// A call that times out leaves its pages to the next.
 		for member, result := range unfinished {
-			covered := search{answers: slices.Clone(result.answers), end: page.End}
+			covered := search{answers: slices.Clone(result.answers), end: page.End, keys: result.keys}
 			if !page.HasMore {
 				covered.headSequence = result.headSequence
 			}

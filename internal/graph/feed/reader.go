@@ -53,17 +53,30 @@ type Loader struct {
 
 // Load returns the stored block id, or an error that wraps blockstore.ErrNotFound.
 func (l *Loader) Load(id block.ID) (Block, error) {
-	if l.latest == nil || id.Sequence < l.latest.First || l.latest.GetID(id.Sequence) != id ||
-		id.Sequence > l.latest.Last() {
-		stored, err := l.View.ReadRange(id)
-		if err != nil {
+	// ReadRange first reads and hashes an old block's range to compare the hash, which this does anyway.
+	if !l.holds(id) && !l.View.HasForks(id.Creator) {
+		if err := l.keepRange(l.View.ReadRangeAt(id.Creator, id.Sequence)); err != nil {
 			return Block{}, err
 		}
-		if l.latest, err = blockorder.NewRange(l.View, stored.Range, stored.Times); err != nil {
+	}
+	if !l.holds(id) {
+		if err := l.keepRange(l.View.ReadRange(id)); err != nil {
 			return Block{}, err
 		}
 	}
 	return getBlock(l.latest, id.Sequence), nil
+}
+
+func (l *Loader) holds(id block.ID) bool {
+	return l.latest != nil && l.latest.First <= id.Sequence && id.Sequence <= l.latest.Last() &&
+		l.latest.GetID(id.Sequence) == id
+}
+
+func (l *Loader) keepRange(stored blockstore.StoredRange, err error) error {
+	if err == nil {
+		l.latest, err = blockorder.NewRange(l.View, stored.Range, stored.Times)
+	}
+	return err
 }
 
 // Attest returns the self-contained proof of a stored range.
