@@ -278,6 +278,9 @@ func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, respon
 }
 
 func (u *unaryCall) sendRequest(ctx context.Context, target *node, request, response proto.Message) error {
+	if err := target.calls.callUnary(ctx, u.spec.Procedure, request, response); !errors.Is(err, errNotStreamed) {
+		return err
+	}
 	// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
 	ctx, _ = connect.NewClientContext(ctx)
 	err := target.rpc.CallUnary(ctx, u.spec, request, response)

@@ -27,6 +27,7 @@ type node struct {
 	service   lacev1.LaceServiceClient
 	// monitored is service for the streams that another node could serve.
 	monitored lacev1.LaceServiceClient
+	calls     *callStream
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
 	avoidUntil atomic.Int64
 	// isUntrusted is set if the node's latest failure was its certificate's.

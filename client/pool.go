@@ -70,6 +70,7 @@ func (p *Pool) NewClient(token string) *Client {
 	for _, transport := range p.probers {
 		added := newNode(transport, token, p.tlsConfig)
 		added.monitored = lacev1.NewLaceServiceClient(connect.NewClient(monitoredTransport{c, added}))
+		added.calls = newCallStream(c.lifetime, added.service)
 		c.nodes = append(c.nodes, added)
 	}
 	c.preferred.Store(p.firstIndex.Load())

@@ -82,7 +82,8 @@ func TestEveryMethodLeavesANodeWhoseDiskHangs(t *testing.T) {
 	// These streams are not repeated. They end, and the next one opens at another node.
 	isRawStream := map[string]bool{
 		"Export": true, "StreamAppend": true, "WatchBlocks": true, "WatchDecisions": true, "WatchFrontier": true,
-		"WatchInbox": true,
+		"WatchInbox":  true,
+		"StreamCalls": true,
 	}
 	cluster := startFakeCluster(t)
 	cluster.replaceEndpoint(t, 0, serveHealth("NOT_SERVING", holdRequest))

@@ -197,6 +197,9 @@ func TestDashboardAndAlertsWorkOnScrapedNodes(t *testing.T) {
 	server.waitForSeries(`ALERTS{alertname="LaceSlow",cause="sibling_link",subject="org-0/0-2"}`)
 	server.waitForSeries(`ALERTS{alertname="LaceAppendLatency"}`)
 	server.waitForSeries(`lace_link_round_trip_seconds{peer_name="org-1/0"} > 0.4`)
+	server.waitForSeries("min(sum by (stage) (lace_stage_duration_seconds_count)) > 0")
+	server.waitForSeries(`lace_stage_wait_seconds{stage="append_commit"} > 0.1`)
+	server.waitForSeries(`lace_api_call_duration_seconds_count{call="StreamAppend"} > 0`)
 	server.checkDashboard()
 	server.checkRules()
 }

@@ -29,6 +29,8 @@ const (
 	LaceServiceBatchAppendProcedure = "/lace.v1.LaceService/BatchAppend"
 	// LaceServiceStreamAppendProcedure is the procedure name of the LaceService's StreamAppend RPC.
 	LaceServiceStreamAppendProcedure = "/lace.v1.LaceService/StreamAppend"
+	// LaceServiceStreamCallsProcedure is the procedure name of the LaceService's StreamCalls RPC.
+	LaceServiceStreamCallsProcedure = "/lace.v1.LaceService/StreamCalls"
 	// LaceServiceGetContentProcedure is the procedure name of the LaceService's GetContent RPC.
 	LaceServiceGetContentProcedure = "/lace.v1.LaceService/GetContent"
 	// LaceServiceEraseProcedure is the procedure name of the LaceService's Erase RPC.
@@ -121,6 +123,13 @@ var (
 			StreamType: connect.StreamTypeBidi,
 			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("StreamAppend"),
 			Procedure:  LaceServiceStreamAppendProcedure,
+		}
+	})
+	laceServiceStreamCallsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeBidi,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("StreamCalls"),
+			Procedure:  LaceServiceStreamCallsProcedure,
 		}
 	})
 	laceServiceGetContentSpec = sync.OnceValue(func() connect.Spec {
@@ -364,6 +373,8 @@ type LaceServiceClient interface {
 	BatchAppend(context.Context, *BatchAppendRequest) (*BatchAppendResponse, error)
 	// StreamAppend pipelines batches over one stream. Responses can arrive in any order. Right: append.
 	StreamAppend(context.Context) (LaceServiceStreamAppendClientStream, error)
+	// StreamCalls lets frequent unary calls share a stream, which takes less CPU time. Results can arrive in any order.
+	StreamCalls(context.Context) (LaceServiceStreamCallsClientStream, error)
 	// GetContent reads an own record linearizably. Right: read_content.
 	GetContent(context.Context, *GetContentRequest) (*GetContentResponse, error)
 	// Erase destroys the terms, the payload and their salts of own records. Right: erase.
@@ -479,6 +490,42 @@ func (s LaceServiceStreamAppendClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LaceServiceStreamCallsClientStream is the client stream for the LaceService's StreamCalls RPC.
+type LaceServiceStreamCallsClientStream struct {
+	stream connect.ClientStream
+}
+
+// SendHeaders opens the stream and flushes the request headers without a message. The first Send or
+// Receive does this implicitly.
+func (s LaceServiceStreamCallsClientStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a request message to the server.
+func (s LaceServiceStreamCallsClientStream) Send(req *StreamCallsRequest) error {
+	return s.stream.Send(req)
+}
+
+// CloseSend closes the request side of the stream.
+func (s LaceServiceStreamCallsClientStream) CloseSend() error {
+	return s.stream.CloseSend()
+}
+
+// Receive returns the next response message from the server.
+func (s LaceServiceStreamCallsClientStream) Receive() (*StreamCallsResponse, error) {
+	var res StreamCallsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LaceServiceStreamCallsClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LaceServiceWatchBlocksClientStream is the client stream for the LaceService's WatchBlocks RPC.
 type LaceServiceWatchBlocksClientStream struct {
 	stream connect.ClientStream
@@ -589,6 +636,8 @@ type LaceServiceHandler interface {
 	BatchAppend(context.Context, *BatchAppendRequest) (*BatchAppendResponse, error)
 	// StreamAppend pipelines batches over one stream. Responses can arrive in any order. Right: append.
 	StreamAppend(context.Context, LaceServiceStreamAppendServerStream) error
+	// StreamCalls lets frequent unary calls share a stream, which takes less CPU time. Results can arrive in any order.
+	StreamCalls(context.Context, LaceServiceStreamCallsServerStream) error
 	// GetContent reads an own record linearizably. Right: read_content.
 	GetContent(context.Context, *GetContentRequest) (*GetContentResponse, error)
 	// Erase destroys the terms, the payload and their salts of own records. Right: erase.
@@ -669,6 +718,7 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceAppendSpec(), Handler: adapter.append},
 		connect.Method{Spec: laceServiceBatchAppendSpec(), Handler: adapter.batchAppend},
 		connect.Method{Spec: laceServiceStreamAppendSpec(), Handler: adapter.streamAppend},
+		connect.Method{Spec: laceServiceStreamCallsSpec(), Handler: adapter.streamCalls},
 		connect.Method{Spec: laceServiceGetContentSpec(), Handler: adapter.getContent},
 		connect.Method{Spec: laceServiceEraseSpec(), Handler: adapter.erase},
 		connect.Method{Spec: laceServiceCountErasableSpec(), Handler: adapter.countErasable},
@@ -726,6 +776,30 @@ func (s LaceServiceStreamAppendServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s LaceServiceStreamAppendServerStream) Send(res *StreamAppendResponse) error {
+	return s.stream.Send(res)
+}
+
+// LaceServiceStreamCallsServerStream is the server stream for the LaceService's StreamCalls RPC.
+type LaceServiceStreamCallsServerStream struct {
+	stream connect.ServerStream
+}
+
+// Receive returns the next request message from the client.
+func (s LaceServiceStreamCallsServerStream) Receive() (*StreamCallsRequest, error) {
+	var req StreamCallsRequest
+	if err := s.stream.Receive(&req); err != nil {
+		return nil, err
+	}
+	return &req, nil
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LaceServiceStreamCallsServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LaceServiceStreamCallsServerStream) Send(res *StreamCallsResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -819,6 +893,10 @@ func (UnimplementedLaceServiceHandler) BatchAppend(context.Context, *BatchAppend
 
 func (UnimplementedLaceServiceHandler) StreamAppend(context.Context, LaceServiceStreamAppendServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.StreamAppend is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) StreamCalls(context.Context, LaceServiceStreamCallsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.StreamCalls is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) GetContent(context.Context, *GetContentRequest) (*GetContentResponse, error) {
@@ -979,6 +1057,14 @@ func (c *laceServiceClient) StreamAppend(ctx context.Context) (LaceServiceStream
 		return LaceServiceStreamAppendClientStream{}, err
 	}
 	return LaceServiceStreamAppendClientStream{stream: stream}, nil
+}
+
+func (c *laceServiceClient) StreamCalls(ctx context.Context) (LaceServiceStreamCallsClientStream, error) {
+	stream, err := c.client.CallClientStream(ctx, laceServiceStreamCallsSpec())
+	if err != nil {
+		return LaceServiceStreamCallsClientStream{}, err
+	}
+	return LaceServiceStreamCallsClientStream{stream: stream}, nil
 }
 
 func (c *laceServiceClient) GetContent(ctx context.Context, req *GetContentRequest) (*GetContentResponse, error) {
@@ -1273,6 +1359,10 @@ func (h laceServiceHandler) batchAppend(ctx context.Context, _ connect.Spec, str
 
 func (h laceServiceHandler) streamAppend(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	return h.svc.StreamAppend(ctx, LaceServiceStreamAppendServerStream{stream: stream})
+}
+
+func (h laceServiceHandler) streamCalls(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	return h.svc.StreamCalls(ctx, LaceServiceStreamCallsServerStream{stream: stream})
 }
 
 func (h laceServiceHandler) getContent(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

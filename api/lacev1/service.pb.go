@@ -24,11 +24,12 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x12lacev1/inbox.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\x98\x15\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x12lacev1/calls.proto\x1a\x16lacev1/decisions.proto\x1a\x12lacev1/inbox.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xe6\x15\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
-	"\fStreamAppend\x12\x1c.lace.v1.StreamAppendRequest\x1a\x1d.lace.v1.StreamAppendResponse(\x010\x01\x12E\n" +
+	"\fStreamAppend\x12\x1c.lace.v1.StreamAppendRequest\x1a\x1d.lace.v1.StreamAppendResponse(\x010\x01\x12L\n" +
+	"\vStreamCalls\x12\x1b.lace.v1.StreamCallsRequest\x1a\x1c.lace.v1.StreamCallsResponse(\x010\x01\x12E\n" +
 	"\n" +
 	"GetContent\x12\x1a.lace.v1.GetContentRequest\x1a\x1b.lace.v1.GetContentResponse\x126\n" +
 	"\x05Erase\x12\x15.lace.v1.EraseRequest\x1a\x16.lace.v1.EraseResponse\x12N\n" +
@@ -70,151 +71,155 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*AppendRequest)(nil),            // 0: lace.v1.AppendRequest
 	(*BatchAppendRequest)(nil),       // 1: lace.v1.BatchAppendRequest
 	(*StreamAppendRequest)(nil),      // 2: lace.v1.StreamAppendRequest
-	(*GetContentRequest)(nil),        // 3: lace.v1.GetContentRequest
-	(*EraseRequest)(nil),             // 4: lace.v1.EraseRequest
-	(*CountErasableRequest)(nil),     // 5: lace.v1.CountErasableRequest
-	(*GetBlockRequest)(nil),          // 6: lace.v1.GetBlockRequest
-	(*ListBlocksRequest)(nil),        // 7: lace.v1.ListBlocksRequest
-	(*WatchBlocksRequest)(nil),       // 8: lace.v1.WatchBlocksRequest
-	(*GetFrontierRequest)(nil),       // 9: lace.v1.GetFrontierRequest
-	(*WatchFrontierRequest)(nil),     // 10: lace.v1.WatchFrontierRequest
-	(*GetWitnessesRequest)(nil),      // 11: lace.v1.GetWitnessesRequest
-	(*DiscloseRequest)(nil),          // 12: lace.v1.DiscloseRequest
-	(*CheckDisclosureRequest)(nil),   // 13: lace.v1.CheckDisclosureRequest
-	(*RecordProposalRequest)(nil),    // 14: lace.v1.RecordProposalRequest
-	(*ImportDecisionRequest)(nil),    // 15: lace.v1.ImportDecisionRequest
-	(*GetDecisionRequest)(nil),       // 16: lace.v1.GetDecisionRequest
-	(*ListDecisionsRequest)(nil),     // 17: lace.v1.ListDecisionsRequest
-	(*WatchDecisionsRequest)(nil),    // 18: lace.v1.WatchDecisionsRequest
-	(*RecordVerdictRequest)(nil),     // 19: lace.v1.RecordVerdictRequest
-	(*ListVerdictsRequest)(nil),      // 20: lace.v1.ListVerdictsRequest
-	(*ExportRequest)(nil),            // 21: lace.v1.ExportRequest
-	(*EnableInboxRequest)(nil),       // 22: lace.v1.EnableInboxRequest
-	(*SubmitTradeRequest)(nil),       // 23: lace.v1.SubmitTradeRequest
-	(*OpenProposalRequest)(nil),      // 24: lace.v1.OpenProposalRequest
-	(*ListInboxRequest)(nil),         // 25: lace.v1.ListInboxRequest
-	(*WatchInboxRequest)(nil),        // 26: lace.v1.WatchInboxRequest
-	(*GetStatusRequest)(nil),         // 27: lace.v1.GetStatusRequest
-	(*GetRosterRequest)(nil),         // 28: lace.v1.GetRosterRequest
-	(*ListEvidenceRequest)(nil),      // 29: lace.v1.ListEvidenceRequest
-	(*SubmitUpdateRequest)(nil),      // 30: lace.v1.SubmitUpdateRequest
-	(*ListAccessLogRequest)(nil),     // 31: lace.v1.ListAccessLogRequest
-	(*OverrideRecoveryRequest)(nil),  // 32: lace.v1.OverrideRecoveryRequest
-	(*ReloadRequest)(nil),            // 33: lace.v1.ReloadRequest
-	(*RotateSigningKeyRequest)(nil),  // 34: lace.v1.RotateSigningKeyRequest
-	(*FinalizeUpgradeRequest)(nil),   // 35: lace.v1.FinalizeUpgradeRequest
-	(*AppendResponse)(nil),           // 36: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 37: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 38: lace.v1.StreamAppendResponse
-	(*GetContentResponse)(nil),       // 39: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 40: lace.v1.EraseResponse
-	(*CountErasableResponse)(nil),    // 41: lace.v1.CountErasableResponse
-	(*GetBlockResponse)(nil),         // 42: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 43: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 44: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 45: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 46: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 47: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 48: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 49: lace.v1.CheckDisclosureResponse
-	(*RecordProposalResponse)(nil),   // 50: lace.v1.RecordProposalResponse
-	(*ImportDecisionResponse)(nil),   // 51: lace.v1.ImportDecisionResponse
-	(*GetDecisionResponse)(nil),      // 52: lace.v1.GetDecisionResponse
-	(*ListDecisionsResponse)(nil),    // 53: lace.v1.ListDecisionsResponse
-	(*WatchDecisionsResponse)(nil),   // 54: lace.v1.WatchDecisionsResponse
-	(*RecordVerdictResponse)(nil),    // 55: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 56: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 57: lace.v1.ExportResponse
-	(*EnableInboxResponse)(nil),      // 58: lace.v1.EnableInboxResponse
-	(*SubmitTradeResponse)(nil),      // 59: lace.v1.SubmitTradeResponse
-	(*OpenProposalResponse)(nil),     // 60: lace.v1.OpenProposalResponse
-	(*ListInboxResponse)(nil),        // 61: lace.v1.ListInboxResponse
-	(*WatchInboxResponse)(nil),       // 62: lace.v1.WatchInboxResponse
-	(*GetStatusResponse)(nil),        // 63: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 64: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 65: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 66: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 67: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 68: lace.v1.OverrideRecoveryResponse
-	(*ReloadResponse)(nil),           // 69: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 70: lace.v1.RotateSigningKeyResponse
-	(*FinalizeUpgradeResponse)(nil),  // 71: lace.v1.FinalizeUpgradeResponse
+	(*StreamCallsRequest)(nil),       // 3: lace.v1.StreamCallsRequest
+	(*GetContentRequest)(nil),        // 4: lace.v1.GetContentRequest
+	(*EraseRequest)(nil),             // 5: lace.v1.EraseRequest
+	(*CountErasableRequest)(nil),     // 6: lace.v1.CountErasableRequest
+	(*GetBlockRequest)(nil),          // 7: lace.v1.GetBlockRequest
+	(*ListBlocksRequest)(nil),        // 8: lace.v1.ListBlocksRequest
+	(*WatchBlocksRequest)(nil),       // 9: lace.v1.WatchBlocksRequest
+	(*GetFrontierRequest)(nil),       // 10: lace.v1.GetFrontierRequest
+	(*WatchFrontierRequest)(nil),     // 11: lace.v1.WatchFrontierRequest
+	(*GetWitnessesRequest)(nil),      // 12: lace.v1.GetWitnessesRequest
+	(*DiscloseRequest)(nil),          // 13: lace.v1.DiscloseRequest
+	(*CheckDisclosureRequest)(nil),   // 14: lace.v1.CheckDisclosureRequest
+	(*RecordProposalRequest)(nil),    // 15: lace.v1.RecordProposalRequest
+	(*ImportDecisionRequest)(nil),    // 16: lace.v1.ImportDecisionRequest
+	(*GetDecisionRequest)(nil),       // 17: lace.v1.GetDecisionRequest
+	(*ListDecisionsRequest)(nil),     // 18: lace.v1.ListDecisionsRequest
+	(*WatchDecisionsRequest)(nil),    // 19: lace.v1.WatchDecisionsRequest
+	(*RecordVerdictRequest)(nil),     // 20: lace.v1.RecordVerdictRequest
+	(*ListVerdictsRequest)(nil),      // 21: lace.v1.ListVerdictsRequest
+	(*ExportRequest)(nil),            // 22: lace.v1.ExportRequest
+	(*EnableInboxRequest)(nil),       // 23: lace.v1.EnableInboxRequest
+	(*SubmitTradeRequest)(nil),       // 24: lace.v1.SubmitTradeRequest
+	(*OpenProposalRequest)(nil),      // 25: lace.v1.OpenProposalRequest
+	(*ListInboxRequest)(nil),         // 26: lace.v1.ListInboxRequest
+	(*WatchInboxRequest)(nil),        // 27: lace.v1.WatchInboxRequest
+	(*GetStatusRequest)(nil),         // 28: lace.v1.GetStatusRequest
+	(*GetRosterRequest)(nil),         // 29: lace.v1.GetRosterRequest
+	(*ListEvidenceRequest)(nil),      // 30: lace.v1.ListEvidenceRequest
+	(*SubmitUpdateRequest)(nil),      // 31: lace.v1.SubmitUpdateRequest
+	(*ListAccessLogRequest)(nil),     // 32: lace.v1.ListAccessLogRequest
+	(*OverrideRecoveryRequest)(nil),  // 33: lace.v1.OverrideRecoveryRequest
+	(*ReloadRequest)(nil),            // 34: lace.v1.ReloadRequest
+	(*RotateSigningKeyRequest)(nil),  // 35: lace.v1.RotateSigningKeyRequest
+	(*FinalizeUpgradeRequest)(nil),   // 36: lace.v1.FinalizeUpgradeRequest
+	(*AppendResponse)(nil),           // 37: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 38: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 39: lace.v1.StreamAppendResponse
+	(*StreamCallsResponse)(nil),      // 40: lace.v1.StreamCallsResponse
+	(*GetContentResponse)(nil),       // 41: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 42: lace.v1.EraseResponse
+	(*CountErasableResponse)(nil),    // 43: lace.v1.CountErasableResponse
+	(*GetBlockResponse)(nil),         // 44: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 45: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 46: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 47: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 48: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 49: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 50: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 51: lace.v1.CheckDisclosureResponse
+	(*RecordProposalResponse)(nil),   // 52: lace.v1.RecordProposalResponse
+	(*ImportDecisionResponse)(nil),   // 53: lace.v1.ImportDecisionResponse
+	(*GetDecisionResponse)(nil),      // 54: lace.v1.GetDecisionResponse
+	(*ListDecisionsResponse)(nil),    // 55: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsResponse)(nil),   // 56: lace.v1.WatchDecisionsResponse
+	(*RecordVerdictResponse)(nil),    // 57: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 58: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 59: lace.v1.ExportResponse
+	(*EnableInboxResponse)(nil),      // 60: lace.v1.EnableInboxResponse
+	(*SubmitTradeResponse)(nil),      // 61: lace.v1.SubmitTradeResponse
+	(*OpenProposalResponse)(nil),     // 62: lace.v1.OpenProposalResponse
+	(*ListInboxResponse)(nil),        // 63: lace.v1.ListInboxResponse
+	(*WatchInboxResponse)(nil),       // 64: lace.v1.WatchInboxResponse
+	(*GetStatusResponse)(nil),        // 65: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 66: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 67: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 68: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 69: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 70: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 71: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 72: lace.v1.RotateSigningKeyResponse
+	(*FinalizeUpgradeResponse)(nil),  // 73: lace.v1.FinalizeUpgradeResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
 	1,  // 1: lace.v1.LaceService.BatchAppend:input_type -> lace.v1.BatchAppendRequest
 	2,  // 2: lace.v1.LaceService.StreamAppend:input_type -> lace.v1.StreamAppendRequest
-	3,  // 3: lace.v1.LaceService.GetContent:input_type -> lace.v1.GetContentRequest
-	4,  // 4: lace.v1.LaceService.Erase:input_type -> lace.v1.EraseRequest
-	5,  // 5: lace.v1.LaceService.CountErasable:input_type -> lace.v1.CountErasableRequest
-	6,  // 6: lace.v1.LaceService.GetBlock:input_type -> lace.v1.GetBlockRequest
-	7,  // 7: lace.v1.LaceService.ListBlocks:input_type -> lace.v1.ListBlocksRequest
-	8,  // 8: lace.v1.LaceService.WatchBlocks:input_type -> lace.v1.WatchBlocksRequest
-	9,  // 9: lace.v1.LaceService.GetFrontier:input_type -> lace.v1.GetFrontierRequest
-	10, // 10: lace.v1.LaceService.WatchFrontier:input_type -> lace.v1.WatchFrontierRequest
-	11, // 11: lace.v1.LaceService.GetWitnesses:input_type -> lace.v1.GetWitnessesRequest
-	12, // 12: lace.v1.LaceService.Disclose:input_type -> lace.v1.DiscloseRequest
-	13, // 13: lace.v1.LaceService.CheckDisclosure:input_type -> lace.v1.CheckDisclosureRequest
-	14, // 14: lace.v1.LaceService.RecordProposal:input_type -> lace.v1.RecordProposalRequest
-	15, // 15: lace.v1.LaceService.ImportDecision:input_type -> lace.v1.ImportDecisionRequest
-	16, // 16: lace.v1.LaceService.GetDecision:input_type -> lace.v1.GetDecisionRequest
-	17, // 17: lace.v1.LaceService.ListDecisions:input_type -> lace.v1.ListDecisionsRequest
-	18, // 18: lace.v1.LaceService.WatchDecisions:input_type -> lace.v1.WatchDecisionsRequest
-	19, // 19: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
-	20, // 20: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
-	21, // 21: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
-	22, // 22: lace.v1.LaceService.EnableInbox:input_type -> lace.v1.EnableInboxRequest
-	23, // 23: lace.v1.LaceService.SubmitTrade:input_type -> lace.v1.SubmitTradeRequest
-	24, // 24: lace.v1.LaceService.OpenProposal:input_type -> lace.v1.OpenProposalRequest
-	25, // 25: lace.v1.LaceService.ListInbox:input_type -> lace.v1.ListInboxRequest
-	26, // 26: lace.v1.LaceService.WatchInbox:input_type -> lace.v1.WatchInboxRequest
-	27, // 27: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
-	28, // 28: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
-	29, // 29: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
-	30, // 30: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
-	31, // 31: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
-	32, // 32: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
-	33, // 33: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
-	34, // 34: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	35, // 35: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
-	36, // 36: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	37, // 37: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	38, // 38: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	39, // 39: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	40, // 40: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	41, // 41: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
-	42, // 42: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	43, // 43: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	44, // 44: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	45, // 45: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	46, // 46: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	47, // 47: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	48, // 48: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	49, // 49: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	50, // 50: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
-	51, // 51: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
-	52, // 52: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
-	53, // 53: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
-	54, // 54: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
-	55, // 55: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	56, // 56: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	57, // 57: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	58, // 58: lace.v1.LaceService.EnableInbox:output_type -> lace.v1.EnableInboxResponse
-	59, // 59: lace.v1.LaceService.SubmitTrade:output_type -> lace.v1.SubmitTradeResponse
-	60, // 60: lace.v1.LaceService.OpenProposal:output_type -> lace.v1.OpenProposalResponse
-	61, // 61: lace.v1.LaceService.ListInbox:output_type -> lace.v1.ListInboxResponse
-	62, // 62: lace.v1.LaceService.WatchInbox:output_type -> lace.v1.WatchInboxResponse
-	63, // 63: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	64, // 64: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	65, // 65: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	66, // 66: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	67, // 67: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	68, // 68: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	69, // 69: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	70, // 70: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	71, // 71: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
-	36, // [36:72] is the sub-list for method output_type
-	0,  // [0:36] is the sub-list for method input_type
+	3,  // 3: lace.v1.LaceService.StreamCalls:input_type -> lace.v1.StreamCallsRequest
+	4,  // 4: lace.v1.LaceService.GetContent:input_type -> lace.v1.GetContentRequest
+	5,  // 5: lace.v1.LaceService.Erase:input_type -> lace.v1.EraseRequest
+	6,  // 6: lace.v1.LaceService.CountErasable:input_type -> lace.v1.CountErasableRequest
+	7,  // 7: lace.v1.LaceService.GetBlock:input_type -> lace.v1.GetBlockRequest
+	8,  // 8: lace.v1.LaceService.ListBlocks:input_type -> lace.v1.ListBlocksRequest
+	9,  // 9: lace.v1.LaceService.WatchBlocks:input_type -> lace.v1.WatchBlocksRequest
+	10, // 10: lace.v1.LaceService.GetFrontier:input_type -> lace.v1.GetFrontierRequest
+	11, // 11: lace.v1.LaceService.WatchFrontier:input_type -> lace.v1.WatchFrontierRequest
+	12, // 12: lace.v1.LaceService.GetWitnesses:input_type -> lace.v1.GetWitnessesRequest
+	13, // 13: lace.v1.LaceService.Disclose:input_type -> lace.v1.DiscloseRequest
+	14, // 14: lace.v1.LaceService.CheckDisclosure:input_type -> lace.v1.CheckDisclosureRequest
+	15, // 15: lace.v1.LaceService.RecordProposal:input_type -> lace.v1.RecordProposalRequest
+	16, // 16: lace.v1.LaceService.ImportDecision:input_type -> lace.v1.ImportDecisionRequest
+	17, // 17: lace.v1.LaceService.GetDecision:input_type -> lace.v1.GetDecisionRequest
+	18, // 18: lace.v1.LaceService.ListDecisions:input_type -> lace.v1.ListDecisionsRequest
+	19, // 19: lace.v1.LaceService.WatchDecisions:input_type -> lace.v1.WatchDecisionsRequest
+	20, // 20: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
+	21, // 21: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
+	22, // 22: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
+	23, // 23: lace.v1.LaceService.EnableInbox:input_type -> lace.v1.EnableInboxRequest
+	24, // 24: lace.v1.LaceService.SubmitTrade:input_type -> lace.v1.SubmitTradeRequest
+	25, // 25: lace.v1.LaceService.OpenProposal:input_type -> lace.v1.OpenProposalRequest
+	26, // 26: lace.v1.LaceService.ListInbox:input_type -> lace.v1.ListInboxRequest
+	27, // 27: lace.v1.LaceService.WatchInbox:input_type -> lace.v1.WatchInboxRequest
+	28, // 28: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
+	29, // 29: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
+	30, // 30: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
+	31, // 31: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
+	32, // 32: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
+	33, // 33: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
+	34, // 34: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
+	35, // 35: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
+	36, // 36: lace.v1.LaceService.FinalizeUpgrade:input_type -> lace.v1.FinalizeUpgradeRequest
+	37, // 37: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	38, // 38: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	39, // 39: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	40, // 40: lace.v1.LaceService.StreamCalls:output_type -> lace.v1.StreamCallsResponse
+	41, // 41: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	42, // 42: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	43, // 43: lace.v1.LaceService.CountErasable:output_type -> lace.v1.CountErasableResponse
+	44, // 44: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	45, // 45: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	46, // 46: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	47, // 47: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	48, // 48: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	49, // 49: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	50, // 50: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	51, // 51: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	52, // 52: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
+	53, // 53: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
+	54, // 54: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
+	55, // 55: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
+	56, // 56: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
+	57, // 57: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	58, // 58: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	59, // 59: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	60, // 60: lace.v1.LaceService.EnableInbox:output_type -> lace.v1.EnableInboxResponse
+	61, // 61: lace.v1.LaceService.SubmitTrade:output_type -> lace.v1.SubmitTradeResponse
+	62, // 62: lace.v1.LaceService.OpenProposal:output_type -> lace.v1.OpenProposalResponse
+	63, // 63: lace.v1.LaceService.ListInbox:output_type -> lace.v1.ListInboxResponse
+	64, // 64: lace.v1.LaceService.WatchInbox:output_type -> lace.v1.WatchInboxResponse
+	65, // 65: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	66, // 66: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	67, // 67: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	68, // 68: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	69, // 69: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	70, // 70: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	71, // 71: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	72, // 72: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	73, // 73: lace.v1.LaceService.FinalizeUpgrade:output_type -> lace.v1.FinalizeUpgradeResponse
+	37, // [37:74] is the sub-list for method output_type
+	0,  // [0:37] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -227,6 +232,7 @@ func file_lacev1_service_proto_init() {
 	}
 	file_lacev1_admin_proto_init()
 	file_lacev1_blocks_proto_init()
+	file_lacev1_calls_proto_init()
 	file_lacev1_decisions_proto_init()
 	file_lacev1_inbox_proto_init()
 	file_lacev1_records_proto_init()

@@ -93,13 +93,16 @@ func selectDocumentTargets(
 		peer, isPeer := peers[member]
 		// The endpoints of a void admission may be an invention of retired governors.
 		isOutsider := mesh.Degree > 0 && isBarred(member.ID) && !member.HasVoidAdmission
-		// A revoked member has no peers, and nobody can call one that has no endpoints.
-		isSubstitute := isBarred(own.ID) && own.IsOutboundOnly() && len(targets) < mesh.Degree
+		// Nobody can call a member without endpoints, to tell it that it is revoked or that its peers have changed.
+		isFallback := own.IsOutboundOnly() && mesh.Degree > 0 && !isPeer && !isOutsider && !member.HasVoidAdmission
 		address := cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
-		if member != own && address != "" && (isPeer || isOutsider || isSubstitute) {
+		if member != own && address != "" && (isPeer || isOutsider || isFallback) {
 			node := network.Peer{Member: member.ID, NodeIndex: self.NodeIndex}
 			isLinkExpected := isPeer && !isBarred(member.ID) && !isBarred(own.ID)
-			targets = append(targets, transport.Target{Peer: node, Address: address, IsPeer: isLinkExpected})
+			targets = append(
+				targets,
+				transport.Target{Peer: node, Address: address, IsPeer: isLinkExpected, IsFallback: isFallback},
+			)
 		}
 	}
 	for nodeIndex := range network.NodeCount {

@@ -136,6 +136,23 @@ func TestSiblingsKeepTheirAddressesAfterAnUpdateRemovesTheEndpoints(t *testing.T
 	}
 }
 
+func TestOnlyAnOutboundOnlyMemberAsksNonPeersForDocuments(t *testing.T) {
+	members, mesh := createNetwork(t).Roster, &config.Mesh{Degree: 2}
+	for _, own := range members.Members() {
+		isFallback := map[block.MemberID]bool{}
+		for _, target := range selectDocumentTargets(mesh, network.Peer{Member: own.ID}, members, isNeverBarred) {
+			isFallback[target.Peer.Member] = target.IsFallback
+		}
+		peers := selectPeers(mesh, own.ID, members)
+		for _, member := range members.Members() {
+			_, isPeer := peers[member]
+			if expected := own.IsOutboundOnly() && !member.IsOutboundOnly() && !isPeer; isFallback[member.ID] != expected {
+				t.Errorf("%s is a fallback of %s: %t, expected %t", member.Name, own.Name, !expected, expected)
+			}
+		}
+	}
+}
+
 func TestCheckRequiresAnAddressBetweenOutboundOnlyMembers(t *testing.T) {
 	n := testnetwork.Must(devnet.NewNetwork(devnet.Plan{Name: "test", Organizations: devnet.ListOrganizations(2)}))
 	dialer, acceptor := n.Roster.Members()[0], n.Roster.Members()[1]
@@ -151,7 +168,7 @@ func TestCheckRequiresAnAddressBetweenOutboundOnlyMembers(t *testing.T) {
 	} {
 		setup := &Setup{
 			Self: network.Peer{Member: test.self.ID}, MeshCertificate: &certificate, APICertificate: &certificate,
-			mesh: &config.Mesh{Peers: []config.Peer{test.peer}},
+			mesh: &config.Mesh{Peers: []config.Peer{test.peer}}, graph: &config.Graph{},
 		}
 		if err := setup.Check(n.Roster); (err != nil) != test.isErrorExpected {
 			t.Errorf("%s with the peer %+v has error %v, expected one: %t", test.self.Name, test.peer, err, test.isErrorExpected)

@@ -7,15 +7,15 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
+	"github.com/salvora/blocklace/internal/api/diagnosis"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 const (
 	// A readMonitor counts samples instead of time, so that a pause of the whole process is no stall.
-	readSampleInterval = 250 * time.Millisecond
+	readSampleInterval = diagnosis.ProbeInterval
 	stalledSampleCount = 20
 	// monitoredPieceBytes is the most that counts as one read, so that a slow disk does not pass for a hung one.
 	monitoredPieceBytes = 1 << 20
@@ -57,10 +57,11 @@ func (m *readMonitor) getStall() context.Context { return m.stall.Load().ctx }
 
 func (m *readMonitor) checkStall() error { return context.Cause(m.getStall()) }
 
-// sampleReads runs until ctx ends.
-func (m *readMonitor) sampleReads(ctx context.Context, logger *slog.Logger) {
+// sampleReads runs until ctx ends, and calls onSample with each sample.
+func (m *readMonitor) sampleReads(ctx context.Context, logger *slog.Logger, onSample func()) {
 	var recent, overdue []*atomic.Int64
 	for ctxtime.Sleep(ctx, readSampleInterval) {
+		onSample()
 		if recent = append(recent, m.current.Swap(new(atomic.Int64))); len(recent) > stalledSampleCount {
 			overdue, recent = append(overdue, recent[0]), recent[1:]
 		}

@@ -31,7 +31,7 @@ func TestOnlyAReadThatHangsIsAStall(t *testing.T) {
 		monitor := newReadMonitor(disk, func(path string) bool { return path == "archive" })
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go monitor.sampleReads(ctx, slog.New(slog.DiscardHandler))
+		go monitor.sampleReads(ctx, slog.New(slog.DiscardHandler), func() {})
 		for _, scenario := range []struct {
 			path      string
 			byteCount int

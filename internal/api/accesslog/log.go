@@ -52,7 +52,8 @@ type Log struct {
 	segmentBytes int64
 	index        *index
 	// stalledCount counts the operations that continue after their timeout.
-	stalledCount atomic.Int64
+	stalledCount  atomic.Int64
+	writes, syncs sharedOperation
 
 	// listMutex keeps a listing from missing both names of a segment that is being compressed.
 	listMutex sync.Mutex
@@ -79,6 +80,7 @@ type Log struct {
 // Open opens the log, and creates its directories if necessary.
 func Open(options Options) (*Log, error) {
 	l := &Log{options: options, segmentBytes: defaultSegmentBytes}
+	l.writes.run, l.syncs.run = l.appendLines, func([]byte) error { return l.syncLines() }
 	if err := l.openLastSegment(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
@@ -124,10 +126,10 @@ func (l *Log) Append(entry Entry) error {
 	if err != nil {
 		return fmt.Errorf("encode access log entry: %w", err)
 	}
-	return l.runUnlessStalled(func() error { return l.appendLine(line) })
+	return l.runUnlessStalled(&l.writes, line)
 }
 
-func (l *Log) appendLine(line []byte) error {
+func (l *Log) appendLines(lines []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !l.isClosed && (l.syncError != nil || l.isSegmentFull() || l.checkTruncation() != nil) {
@@ -142,19 +144,19 @@ func (l *Log) appendLine(line []byte) error {
 		return fmt.Errorf("write access log: %w", fs.ErrClosed)
 	}
 	// The next line overwrites all that a failed write leaves.
-	line = padLine(line, l.leftoverBytes)
-	if _, err := l.file.WriteAt(line, l.end.Offset); err != nil {
+	lines = padLine(lines, l.leftoverBytes)
+	if _, err := l.file.WriteAt(lines, l.end.Offset); err != nil {
 		// The count of an os.File omits a partial write.
-		l.leftoverBytes = len(line)
+		l.leftoverBytes = len(lines)
 		if info, err := l.file.Stat(); err == nil {
 			l.leftoverBytes = int(info.Size() - l.end.Offset)
 		}
 		return fmt.Errorf("write access log: %w", err)
 	}
 	l.leftoverBytes = 0
-	l.end.Offset += int64(len(line))
+	l.end.Offset += int64(len(lines))
 	l.isEndedEarly = l.end.Offset >= shortSegmentBytes && l.isShortOfSpace()
-	l.unsynced = append(l.unsynced, line...)
+	l.unsynced = append(l.unsynced, lines...)
 	l.scheduleSync()
 	return nil
 }
@@ -175,7 +177,7 @@ func (l *Log) scheduleSync() {
 		l.syncTimer = nil
 		hadFailed := l.syncError != nil
 		l.mutex.Unlock()
-		if err := l.runWithTimeout(l.syncLines); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
+		if err := l.runWithTimeout(&l.syncs, nil); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
 			l.options.Logger.Error("calls that need the access log fail until its disk recovers", "error", err)
 		}
 	})
@@ -183,7 +185,7 @@ func (l *Log) scheduleSync() {
 
 // Sync makes the appended entries durable, and starts a new segment if the last is full.
 // Concurrent calls share one fsync.
-func (l *Log) Sync() error { return l.runUnlessStalled(l.syncLines) }
+func (l *Log) Sync() error { return l.runUnlessStalled(&l.syncs, nil) }
 
 func (l *Log) syncLines() error {
 	required := l.getEnd()

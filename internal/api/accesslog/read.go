@@ -69,7 +69,8 @@ type Query struct {
 // the damaged lines, and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
 	var end Position
-	if err := l.runUnlessStalled(func() error { end = l.getEnd(); return nil }); err != nil {
+	readEnd := &sharedOperation{run: func([]byte) error { end = l.getEnd(); return nil }}
+	if err := l.runUnlessStalled(readEnd, nil); err != nil {
 		return nil, err
 	}
 	segments, err := l.listSegments()

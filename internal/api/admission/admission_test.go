@@ -14,11 +14,11 @@ import (
 func openCall(t *testing.T, controller *Controller, class Class, remoteAddress string) (context.Context, error) {
 	request := httptest.NewRequest(http.MethodPost, "/", nil)
 	request.RemoteAddr = remoteAddress
-	call, request := newCall(controller, httptest.NewRecorder(), request, class)
+	call, request := newHTTPCall(controller, httptest.NewRecorder(), request, class)
 	if err := controller.addCall(call); err != nil {
 		return nil, err
 	}
-	t.Cleanup(func() { controller.endCall(call) })
+	t.Cleanup(func() { controller.endCall(call, call.endResponse) })
 	return request.Context(), nil
 }
 

@@ -83,19 +83,14 @@ func GetCall(ctx context.Context) *Call {
 	return call
 }
 
-// newCall returns a call, and the request that its handler gets.
-func newCall(controller *Controller, w http.ResponseWriter, request *http.Request, class Class) (*Call, *http.Request) {
-	c := &Call{controller: controller, class: class, remoteAddress: request.RemoteAddr}
+// newCall returns a call without a connection, and the context that its handler gets.
+func newCall(ctx context.Context, controller *Controller, class Class, remoteAddress string) (*Call, context.Context) {
+	c := &Call{controller: controller, class: class, remoteAddress: remoteAddress}
 	c.requests = Account{budget: controller.Requests, call: c, quotaBytes: unaryQuotaBytes}
 	c.elements = Account{budget: controller.Elements, call: c, quotaBytes: unaryQuotaBytes}
 	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
-	c.input, _ = request.Context().Value(inputQueueKey{}).(*InputQueue)
-	if request.ProtoMajor == 2 && !class.IsAnonymous() {
-		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
-		c.mayWrite = c.closeConnection != nil && (class == Urgent || class == Decision || class == AppendStream)
-	}
 	switch class {
 	case ReadStream:
 		c.Responses.quotaBytes = streamQuotaBytes
@@ -106,8 +101,23 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 		}
 	default:
 	}
-	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, c))
-	c.cancel = cancel
+	ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, callKey{}, c))
+	return c, ctx
+}
+
+// newHTTPCall returns a call, and the request that its handler gets.
+func newHTTPCall(
+	controller *Controller,
+	w http.ResponseWriter,
+	request *http.Request,
+	class Class,
+) (*Call, *http.Request) {
+	c, ctx := newCall(request.Context(), controller, class, request.RemoteAddr)
+	c.input, _ = ctx.Value(inputQueueKey{}).(*InputQueue)
+	if request.ProtoMajor == 2 && !class.IsAnonymous() {
+		c.closeConnection, _ = ctx.Value(connectionCloserKey{}).(func())
+		c.mayWrite = c.closeConnection != nil && (class == Urgent || class == Decision || class == AppendStream)
+	}
 	c.writer = responseWriter{ResponseWriter: w, progress: &c.progress}
 	request = request.WithContext(ctx)
 	c.body = newRequestBody(c, request)
@@ -115,10 +125,14 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	return c, request
 }
 
-// interrupt ends the call with cause. It does not block, and is safe for concurrent use.
-func (c *Call) interrupt(cause error) {
+func (c *Call) isNested() bool { return c.writer.ResponseWriter == nil }
+
+// Interrupt ends the call with cause. It does not block, and is safe for concurrent use.
+func (c *Call) Interrupt(cause error) {
 	c.interruptOnce.Do(func() {
-		c.cancel(cause)
+		if c.cancel(cause); c.isNested() {
+			return
+		}
 		c.interrupted = make(chan struct{})
 		go func() {
 			defer close(c.interrupted)
@@ -146,7 +160,7 @@ func (c *Call) InterruptOnError(check func() error) {
 			return
 		}
 		if err := check(); err != nil {
-			c.interrupt(err)
+			c.Interrupt(err)
 		} else {
 			c.InterruptOnError(check)
 		}
@@ -262,7 +276,9 @@ type limitedStream struct {
 func (s *limitedStream) Receive(message any) error {
 	// The request is read first, because unread data would fill the receive window that appends share.
 	err := s.call.UseConnection(func() error {
-		s.call.body.prepareMessage()
+		if !s.call.isNested() {
+			s.call.body.prepareMessage()
+		}
 		return s.ServerStream.Receive(message)
 	})
 	if err != nil {
@@ -299,7 +315,7 @@ func (s *limitedStream) Send(message any) (err error) {
 		}
 		defer granted.Release()
 	}
-	if call.class == ReadStream || responseBytes > SmallCallBytes {
+	if responseBytes > SmallCallBytes || call.class == ReadStream && !call.controller.promptSends.Allow() {
 		if err := call.yield(s.ctx); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -34,7 +35,7 @@ const (
 	Traversal
 	// ReadStream is a stream of responses.
 	ReadStream
-	// AppendStream is a stream of pipelined requests and their receipts.
+	// AppendStream is a stream of pipelined requests and their receipts or results.
 	AppendStream
 	// Anonymous is a unary call that needs no token. It gets little memory and time.
 	Anonymous
@@ -78,8 +79,10 @@ type Controller struct {
 
 	// Streams have their own queue, so that a backlog of other reads does not delay a watch.
 	reads, streams, decisions *readQueue
-	slots                     [sourceCount]*semaphore.Weighted
-	waitBytes                 *semaphore.Weighted
+	// promptSends counts the small responses of streams that skip that queue, which a busy node's writes would fill.
+	promptSends *rate.Limiter
+	slots       [sourceCount]*semaphore.Weighted
+	waitBytes   *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
 	// such call has its own, and they would otherwise fill the port.
 	maxOccupiedConnections int
@@ -118,6 +121,7 @@ func NewController(maxConnections int) *Controller {
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
 		streams:                newReadQueue(),
+		promptSends:            rate.NewLimiter(promptSendsPerSecond, promptSendBurst),
 		decisions:              newReadQueue(),
 		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
@@ -135,24 +139,24 @@ func NewController(maxConnections int) *Controller {
 // Serve passes a call to handler, or refuses it without reading its request.
 // The handler gets the Call from the request's context.
 func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class Class, handler http.Handler) {
-	call, request := newCall(c, w, request, class)
+	call, request := newHTTPCall(c, w, request, class)
 	if err := c.addCall(call); err != nil {
 		call.refuse(request, err)
 		return
 	}
-	defer c.endCall(call)
+	defer c.endCall(call, call.endResponse)
 	call.yieldToInput(request)
 	handler.ServeHTTP(&call.writer, request)
 }
 
-func (c *Controller) endCall(call *Call) {
+func (c *Controller) endCall(call *Call, endResponse func()) {
 	if call.detachedHandler == nil {
 		defer c.removeCall(call)
 		call.releaseMemory()
-		call.endResponse()
+		endResponse()
 		return
 	}
-	call.endResponse()
+	endResponse()
 	go func() {
 		<-call.detachedHandler
 		call.releaseMemory()
@@ -271,7 +275,7 @@ func (c *Controller) Close() {
 	c.mutex.Lock()
 	c.isClosed = true
 	for call := range c.calls {
-		call.interrupt(ErrClosing)
+		call.Interrupt(ErrClosing)
 	}
 	c.mutex.Unlock()
 	c.ended.Wait()

@@ -67,7 +67,7 @@ func (p *pool) evictStalledCalls(requester *Account) {
 	start := now.Add(-limits.MaxStall)
 	for holder, since := range p.heldSince {
 		if holder != requester && since.Before(start) && !holder.call.progress.isMadeAfter(start) {
-			holder.call.interrupt(connect.Errorf(connect.CodeUnavailable,
+			holder.call.Interrupt(connect.Errorf(connect.CodeUnavailable,
 				"node has reached its limit of %s, and the call made no progress for %v",
 				limits.Description, limits.MaxStall))
 		}

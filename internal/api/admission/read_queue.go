@@ -14,6 +14,8 @@ const (
 	yieldInterval = 100 * time.Microsecond
 	// overloadPause precedes each queued step of a read while sync is short of CPU time.
 	overloadPause = time.Millisecond
+	// That many small responses of streams take about 2% of a core, and their burst half a millisecond.
+	promptSendsPerSecond, promptSendBurst = 500, 16
 )
 
 // readQueue gives reads a lower priority than all other work, which Go's scheduler cannot. Each step of a read starts,

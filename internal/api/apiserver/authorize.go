@@ -28,9 +28,11 @@ type policy struct {
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
-	lacev1.LaceServiceAppendProcedure:         {right: auth.Append, class: admission.Urgent, readsNoFile: true},
-	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append, class: admission.Urgent, readsNoFile: true},
-	lacev1.LaceServiceStreamAppendProcedure:   {right: auth.Append, class: admission.AppendStream, readsNoFile: true},
+	lacev1.LaceServiceAppendProcedure:       {right: auth.Append, class: admission.Urgent, readsNoFile: true},
+	lacev1.LaceServiceBatchAppendProcedure:  {right: auth.Append, class: admission.Urgent, readsNoFile: true},
+	lacev1.LaceServiceStreamAppendProcedure: {right: auth.Append, class: admission.AppendStream, readsNoFile: true},
+	// Each call of the stream has the policy of its own procedure.
+	lacev1.LaceServiceStreamCallsProcedure:    {acceptsAnyToken: true, class: admission.AppendStream, readsNoFile: true},
 	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Decision},
 	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Decision},
 	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Decision},
@@ -109,7 +111,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.checkAccess(ctx, required); err != nil {
 			return err
 		}
-		stream = admission.LimitStream(ctx, stream, required.right == auth.Append)
+		stream = admission.LimitStream(ctx, stream, required.right == auth.Append || required.class == admission.AppendStream)
 		authorize := func() error { return s.checkAccess(ctx, required) }
 		if required.class != admission.Urgent && required.class != admission.Decision {
 			checksSends := required.class != admission.AppendStream
@@ -190,7 +192,7 @@ func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
 type authorizedStream struct {
 	connect.ServerStream
 	authorize func() error
-	// checksSends is false for StreamAppend, which owes a receipt for every batch that it accepted.
+	// checksSends is false for the streams that owe a result for every request that they have accepted.
 	checksSends bool
 }
 

@@ -55,6 +55,9 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		name, right := string(method.Name()), expectedRights[method.Name()]
 		f.expectCode(name+" without a token", f.callOverGRPC(method, ""), connect.CodeUnauthenticated)
 		f.expectCode(name+" with an unknown token", f.callOverGRPC(method, "Bearer unknown"), connect.CodeUnauthenticated)
+		if name == "StreamCalls" { // Each of its calls needs its own right.
+			continue
+		}
 		otherRights := slices.DeleteFunc(auth.AllRights(), func(other auth.Right) bool { return other == right })
 		f.expectCode(
 			name+" with every other right",

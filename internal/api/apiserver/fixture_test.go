@@ -310,7 +310,8 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 		},
 		Finalized: &f.finalized,
 		Store:     f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
-		Self: network.Peer{Member: f.network.Members[0].ID}, FS: simdisk.New(0).FS(), Directory: "api",
+		IsReady: func() bool { return !f.replica.isStale.Load() },
+		Self:    network.Peer{Member: f.network.Members[0].ID}, FS: simdisk.New(0).FS(), Directory: "api",
 	}))
 	f.server, f.closeServer = server, sync.OnceValue(server.Close)
 	f.listener = httptest.NewUnstartedServer(server)

@@ -20,7 +20,6 @@ func (f *fixture) connectOverGRPC() *connect.Client {
 
 func TestHealthCheckNeedsNoTokenAndFollowsReadiness(t *testing.T) {
 	f := newFixture(t)
-	f.server.backend.IsReady = func() bool { return !f.replica.isStale.Load() }
 	health := healthv1.NewHealthClient(f.connectOverGRPC())
 	for isStale, expected := range map[bool]healthv1.HealthCheckResponse_ServingStatus{
 		false: healthv1.HealthCheckResponse_SERVING,
@@ -57,7 +56,6 @@ func TestReflectionDescribesTheServiceToAnyToken(t *testing.T) {
 
 func TestHealthWatchNeedsNoTokenAndSendsEachChange(t *testing.T) {
 	f := newFixture(t)
-	f.server.backend.IsReady = func() bool { return !f.replica.isStale.Load() }
 	health := healthv1.NewHealthClient(f.connectOverGRPC())
 	stream := testnetwork.Must(health.Watch(t.Context(), &healthv1.HealthCheckRequest{}))
 	defer stream.Close()

@@ -157,6 +157,7 @@ type services struct {
 	*decisionService
 	*inboxService
 	*adminService
+	*callService
 }
 
 // New opens the access log and the reference index, and returns the handler.
@@ -199,12 +200,14 @@ func New(options Options) (*Server, error) {
 	})
 	shared.inbox = shared.startInbox()
 	records := &recordService{shared}
-	decider := &decisionService{records}
-	handler := services{records, &blockService{shared}, decider, &inboxService{decider}, &adminService{shared}}
+	decider, dispatcher := &decisionService{records}, connect.NewServer(shared.intercept)
+	handler := services{
+		records, &blockService{shared}, decider, &inboxService{decider}, &adminService{shared},
+		&callService{shared, dispatcher},
+	}
 	s := &Server{backend: shared, admission: admission.NewController(options.MaxConnections), routes: http.NewServeMux()}
 	s.admission.IsOverloaded = options.Replica.IsOverloaded
 
-	dispatcher := connect.NewServer(shared.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, handler)
 	RegisterStandardServices(dispatcher, options.IsReady)
 	Mount(s.routes, dispatcher)

@@ -4,14 +4,12 @@
 package diagnosis
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
@@ -23,9 +21,9 @@ const (
 	window = 10 * time.Second
 	// pauseWindow outlasts the other measurements that a pause has inflated.
 	pauseWindow = window + 2*time.Second
-	// A pause is the lateness of a timer, so it can have lasted up to pauseProbeInterval longer.
-	pauseProbeInterval = 100 * time.Millisecond
-	minPause           = 50 * time.Millisecond
+	// ProbeInterval is what a pause can have lasted longer than measured, since that is the lateness of Probe.
+	ProbeInterval = 250 * time.Millisecond
+	minPause      = 50 * time.Millisecond
 )
 
 // State is what the open components of a node know.
@@ -62,7 +60,7 @@ type Monitor struct {
 	// snapshots has one element per second of the window, the oldest first.
 	snapshots []snapshot
 	links     map[linkKey]*linkHistory
-	// probedAt is when the pause probe last started to sleep, or zero unless Run runs.
+	// probedAt is the time of the last Probe or recorded pause, or zero.
 	probedAt   time.Time
 	pauses     []sample
 	pausedTime time.Duration
@@ -84,7 +82,7 @@ func dropSamplesBefore(samples []sample, start time.Time) []sample {
 	return slices.DeleteFunc(samples, func(old sample) bool { return old.at.Before(start) })
 }
 
-// NewMonitor returns a Monitor whose window moves once Run runs.
+// NewMonitor returns a Monitor whose window moves with Probe.
 func NewMonitor(options Options) *Monitor {
 	m := &Monitor{options: options, links: map[linkKey]*linkHistory{}}
 	for span := range stagetrace.SpanCount {
@@ -99,14 +97,9 @@ func NewMonitor(options Options) *Monitor {
 	return m
 }
 
-// Run detects pauses of the process and moves the window, until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
-	for m.probe(); ctxtime.Sleep(ctx, pauseProbeInterval); {
-		m.probe()
-	}
-}
-
-func (m *Monitor) probe() {
+// Probe detects pauses of the process and moves the window. It shares the caller's timer, which must sleep for
+// ProbeInterval between two calls.
+func (m *Monitor) Probe() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
@@ -121,7 +114,7 @@ func (m *Monitor) probe() {
 // recordPauseLocked also precedes each evaluation, since that can run before the probe when the process resumes.
 func (m *Monitor) recordPauseLocked(now time.Time) {
 	m.pauses = dropSamplesBefore(m.pauses, now.Add(-pauseWindow))
-	if lateness := now.Sub(m.probedAt) - pauseProbeInterval; !m.probedAt.IsZero() && lateness >= minPause {
+	if lateness := now.Sub(m.probedAt) - ProbeInterval; !m.probedAt.IsZero() && lateness >= minPause {
 		m.pauses, m.pausedTime, m.probedAt = append(m.pauses, sample{now, lateness}), m.pausedTime+lateness, now
 	}
 }

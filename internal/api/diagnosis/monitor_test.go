@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -49,7 +50,11 @@ func startOrganization(ctx context.Context) *organization {
 		o.monitors[index] = NewMonitor(Options{
 			Self: makePeer("own", index), Stages: &stagetrace.Recorder{}, GetState: func() State { return *state },
 		})
-		go o.monitors[index].Run(ctx)
+		go func() {
+			for ctxtime.Sleep(ctx, ProbeInterval) {
+				o.monitors[index].Probe()
+			}
+		}()
 	}
 	return o
 }
@@ -77,7 +82,7 @@ func (o *organization) pause(nodeIndex int, duration time.Duration) {
 	monitor := o.monitors[nodeIndex]
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	monitor.probedAt = monitor.probedAt.Add(-duration)
+	monitor.probedAt = time.Now().Add(-ProbeInterval - duration)
 	monitor.recordPauseLocked(time.Now())
 }
 
@@ -136,7 +141,7 @@ func TestNodeNamesTheCauseUntilItEnds(t *testing.T) {
 			o.observe(1, stagetrace.BlockSync, 1, 700*millisecond)
 		}, []string{"pause own/1"}, "Node 1 of own pauses"},
 		"short pauses beside a delayed peer": {func(o *organization) {
-			o.pause(0, 210*millisecond)
+			o.pause(0, 110*millisecond)
 			o.peerRoundTrips["near"] = 400 * millisecond
 			o.states[1].Peers, o.states[2].Peers = o.states[1].Peers[:2], o.states[2].Peers[:2]
 		}, []string{"pause own/0", "peer_link near"}, "from node 0: round trips take 400 ms instead of 1.0 ms"},

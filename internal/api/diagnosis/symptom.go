@@ -88,7 +88,7 @@ func (s *symptom) explains(other *symptom) bool {
 	}
 	switch s.kind {
 	case symptomPause: // A round trip can meet two pauses, but a few short ones cannot delay every round trip.
-		return isAtEitherEnd && other.kind != symptomPause && excess <= 2*(s.duration+pauseProbeInterval) &&
+		return isAtEitherEnd && other.kind != symptomPause && excess <= 2*(s.duration+ProbeInterval) &&
 			other.total <= 2*(s.total+s.duration)
 	case symptomBusy: // A busy node reads its links once per tick, and its ticks are longer than their work.
 		return isAtEitherEnd && isLink && excess <= 4*s.duration

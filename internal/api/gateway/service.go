@@ -35,6 +35,11 @@ func (service) Reload(context.Context, *lacev1.ReloadRequest) (*lacev1.ReloadRes
 	return nil, errOneNode
 }
 
+// StreamCalls is refused, and the Go client then makes each call alone. The gateway's own client streams them to the nodes.
+func (service) StreamCalls(context.Context, lacev1.LaceServiceStreamCallsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "a gateway does not serve StreamCalls; make each call alone")
+}
+
 func (s service) WatchBlocks(
 	ctx context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream,
 ) error {

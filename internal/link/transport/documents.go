@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type documentSchedule struct {
 	mutex      sync.Mutex
 	targets    map[network.Peer]*documentTarget
 	acceptedAt map[network.Peer]time.Time
+	// fallbacks are dialed one at a time, the first at fallbackAt.
+	fallbacks  []Target
+	fallbackAt time.Time
 }
 
 type documentTarget struct {
@@ -53,7 +57,12 @@ func (t *Transport) SetDocumentTargets(targets []Target) {
 	defer schedule.mutex.Unlock()
 	previous := schedule.targets
 	schedule.targets = map[network.Peer]*documentTarget{}
+	schedule.fallbacks, schedule.fallbackAt = nil, time.Now().Add(minDocumentInterval)
 	for _, target := range targets {
+		if target.IsFallback {
+			schedule.fallbacks = slices.Insert(schedule.fallbacks, rand.N(len(schedule.fallbacks)+1), target)
+			continue
+		}
 		state := previous[target.Peer]
 		if state == nil || state.address != target.Address {
 			state = &documentTarget{address: target.Address}
@@ -67,11 +76,24 @@ func (t *Transport) SetDocumentTargets(targets []Target) {
 	}
 }
 
+// takeFallback returns the next fallback, if one is due.
+func (s *documentSchedule) takeFallback(hasPeerLink bool, now time.Time) (target Target, isDue bool) {
+	isDue = !hasPeerLink && len(s.fallbacks) > 0 && now.After(s.fallbackAt)
+	if isDue {
+		target = s.fallbacks[0]
+		s.fallbacks = append(s.fallbacks[1:], target)
+	}
+	if isDue || hasPeerLink {
+		s.fallbackAt = now.Add(minDocumentInterval)
+	}
+	return target, isDue
+}
+
 // dialDocumentTargets starts the exchanges that are due.
 func (t *Transport) dialDocumentTargets(now time.Time) {
-	isLinked := map[network.Peer]bool{}
+	isLinked, hasPeerLink := map[network.Peer]bool{}, false
 	for _, l := range t.listLinks() {
-		isLinked[l.peer] = true
+		isLinked[l.peer], hasPeerLink = true, hasPeerLink || l.peer.Member != t.options.Self.Member
 	}
 	t.documents.mutex.Lock()
 	defer t.documents.mutex.Unlock()
@@ -80,18 +102,24 @@ func (t *Transport) dialDocumentTargets(now time.Time) {
 			target.postpone(minDocumentInterval, now)
 		} else if now.After(target.dialAt) {
 			target.postpone(min(2*target.interval, target.maxInterval), now)
-			isPeer := target.isPeer
-			t.goroutines.Go(func() {
-				// The failure of the mesh link, if there should be one, is logged already.
-				if l, err := t.dial(t.ctx, endpoint{Documents, peer}, target.address); err == nil {
-					t.runDocumentLink(l)
-					if isPeer {
-						t.queryCertificate(peer, target.address)
-					}
-				}
-			})
+			t.startDocumentExchange(Target{Peer: peer, Address: target.address, IsPeer: target.isPeer})
 		}
 	}
+	if target, isDue := t.documents.takeFallback(hasPeerLink, now); isDue {
+		t.startDocumentExchange(target)
+	}
+}
+
+func (t *Transport) startDocumentExchange(target Target) {
+	t.goroutines.Go(func() {
+		// The failure of the mesh link, if there should be one, is logged already.
+		if l, err := t.dial(t.ctx, endpoint{Documents, target.Peer}, target.Address); err == nil {
+			t.runDocumentLink(l)
+			if target.IsPeer {
+				t.queryCertificate(target.Peer, target.Address)
+			}
+		}
+	})
 }
 
 // serveDocumentLink runs an accepted link, unless its peer has just had one. An unverified peer can claim

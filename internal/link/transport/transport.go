@@ -112,6 +112,8 @@ type Target struct {
 	IsStandby    bool
 	// IsPeer marks a target of SetDocumentTargets with which a mesh link is expected.
 	IsPeer bool
+	// IsFallback marks a target of SetDocumentTargets that is dialed only without any link to another organization.
+	IsFallback bool
 }
 
 // endpoint identifies a link.

@@ -15,13 +15,15 @@ import (
 
 func main() {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "127.0.0.1:8333"})
-	log.Fatal(http.ListenAndServe("127.0.0.1:8334", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		for isDown := true; isDown && request.Context().Err() == nil; {
-			time.Sleep(100 * time.Millisecond)
-			_, err := os.Stat(os.Args[1])
-			isDown = err == nil
-		}
-		log.Println(request.Method, request.URL.Path, request.Header.Get("Range"), request.ContentLength)
-		proxy.ServeHTTP(response, request)
-	})))
+	log.Fatal(
+		http.ListenAndServe("127.0.0.1:8334", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			for isDown := true; isDown && request.Context().Err() == nil; {
+				time.Sleep(100 * time.Millisecond)
+				_, err := os.Stat(os.Args[1])
+				isDown = err == nil
+			}
+			log.Println(request.Method, request.URL.Path, request.Header.Get("Range"), request.ContentLength)
+			proxy.ServeHTTP(response, request)
+		})),
+	)
 }

@@ -41,8 +41,11 @@ func main() {
 					getPercentile := func(share float64) int64 { return delays[int(share*float64(len(delays)-1))].Milliseconds() }
 					mutex.Lock()
 					defer mutex.Unlock()
-					rows = append(rows, fmt.Sprintf("| %3d | %.1f%% | %5s | %d | %d | %d | %d |", roundTrip.Milliseconds(), 100*lossRate,
-						algorithm, getPercentile(0.5), getPercentile(0.9), getPercentile(0.99), getPercentile(0.999)))
+					rows = append(
+						rows,
+						fmt.Sprintf("| %3d | %.1f%% | %5s | %d | %d | %d | %d |", roundTrip.Milliseconds(), 100*lossRate,
+							algorithm, getPercentile(0.5), getPercentile(0.9), getPercentile(0.99), getPercentile(0.999)),
+					)
 				})
 			}
 		}
@@ -54,7 +57,12 @@ func main() {
 	}
 }
 
-func measureDelays(router *proxy.Router, start time.Time, algorithm string, conditions proxy.Conditions) (delays []time.Duration) {
+func measureDelays(
+	router *proxy.Router,
+	start time.Time,
+	algorithm string,
+	conditions proxy.Conditions,
+) (delays []time.Duration) {
 	listener := testnetwork.Must(net.Listen("tcp", "127.0.0.1:0"))
 	link := &proxy.Link{Target: listener.Addr().String()}
 	link.Forward.GetConditions = func() proxy.Conditions { return conditions }

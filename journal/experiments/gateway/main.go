@@ -131,7 +131,12 @@ func main() {
 			check(node.WaitUntilReady(ctx))
 		}
 		for index := 0; ; index = (index + 1) % 3 {
-			if status, _ := direct.Node(index).GetStatus(ctx, &lacev1.GetStatusRequest{}); status.GetCluster().GetRole() == "leader" {
+			if status, _ := direct.Node(
+				index,
+			).GetStatus(
+				ctx,
+				&lacev1.GetStatusRequest{},
+			); status.GetCluster().GetRole() == "leader" {
 				return index
 			}
 		}

@@ -34,14 +34,22 @@ var (
 	regionalDegree    = flag.Int("regional", 0, "peers that are taken from the own region first")
 	hasRegions        = flag.Bool("regions", false, "the regions of six-regions.json instead of a round trip of 40 ms")
 	lossPercent       = flag.Float64("loss", 0, "share of the packets between organizations that are lost")
-	stalls            = flag.String("stalls", "", "vm: a log-normal share of each node's time, 2.5% at the median; even: 3% of every node's")
-	maxStall          = flag.Duration("max-stall", 100*time.Millisecond, "longest stall; lengths are log-uniform from 10 ms")
-	tickInterval      = flag.Duration("tick", 20*time.Millisecond, "tick interval")
-	publishInterval   = flag.Duration("publish", 60*time.Millisecond, "publish interval")
-	duration          = flag.Duration("duration", 8*time.Second, "measured time")
-	warmUp            = flag.Duration("warm-up", 4*time.Second, "time under load before the measurement")
-	isEntryRedundant  = flag.Bool("redundant", false, "mesh.redundant_entry")
-	profilePath       = flag.String("profile", "", "file for a CPU profile")
+	stalls            = flag.String(
+		"stalls",
+		"",
+		"vm: a log-normal share of each node's time, 2.5% at the median; even: 3% of every node's",
+	)
+	maxStall = flag.Duration(
+		"max-stall",
+		100*time.Millisecond,
+		"longest stall; lengths are log-uniform from 10 ms",
+	)
+	tickInterval     = flag.Duration("tick", 20*time.Millisecond, "tick interval")
+	publishInterval  = flag.Duration("publish", 60*time.Millisecond, "publish interval")
+	duration         = flag.Duration("duration", 8*time.Second, "measured time")
+	warmUp           = flag.Duration("warm-up", 4*time.Second, "time under load before the measurement")
+	isEntryRedundant = flag.Bool("redundant", false, "mesh.redundant_entry")
+	profilePath      = flag.String("profile", "", "file for a CPU profile")
 )
 
 var (
@@ -194,7 +202,10 @@ func (m *mesh) scheduleStall(n *node, random *rand.Rand) {
 // startCreator publishes at the node that stalls least. The times count from when that node runs the publication.
 func (m *mesh) startCreator(organization int, random *rand.Rand) {
 	chain := m.members.Members[organization].NewChain()
-	leader := slices.MinFunc(m.nodes[3*organization:][:3], func(a, b *node) int { return int(1e6 * (a.stallShare - b.stallShare)) })
+	leader := slices.MinFunc(
+		m.nodes[3*organization:][:3],
+		func(a, b *node) int { return int(1e6 * (a.stallShare - b.stallShare)) },
+	)
 	var tips []block.ID
 	var tipsAt time.Duration
 	var publish func()
@@ -203,7 +214,10 @@ func (m *mesh) startCreator(organization int, random *rand.Rand) {
 		if m.Elapsed()-tipsAt >= 100*time.Millisecond {
 			pointers, tips, tipsAt = tips, leader.SelectTips(2, false), m.Elapsed()
 		}
-		m.publications[organization] = append(m.publications[organization], publication{m.Elapsed(), make([]time.Duration, len(m.nodes))})
+		m.publications[organization] = append(
+			m.publications[organization],
+			publication{m.Elapsed(), make([]time.Duration, len(m.nodes))},
+		)
 		leader.Publish(chain.Extend(1, pointers...).Range)
 		leader.loop.PostAfter(*publishInterval, publish)
 	}
@@ -317,9 +331,14 @@ func main() {
 	after, nodeSeconds := m.sumCounters(), float64(len(m.nodes))*(m.Elapsed()-from).Seconds()
 	// Each repeat that a node receives may have entered the organization, which needs one copy for three nodes.
 	copies := float64(after.ReceivedBlocks-before.ReceivedBlocks) / float64(after.CommittedBlocks-before.CommittedBlocks)
-	fmt.Printf("copies %.2f  outside per node: %.0f frames/s %.1f kB/s  hedges/s %.1f  failovers/s %.2f  repairs/s %.2f  fetches %d\n",
-		copies, float64(m.outsideFrames)/nodeSeconds, float64(m.outsideBytes)/nodeSeconds/1000,
+	fmt.Printf(
+		"copies %.2f  outside per node: %.0f frames/s %.1f kB/s  hedges/s %.1f  failovers/s %.2f  repairs/s %.2f  fetches %d\n",
+		copies,
+		float64(m.outsideFrames)/nodeSeconds,
+		float64(m.outsideBytes)/nodeSeconds/1000,
 		float64(after.Hedges-before.Hedges)/nodeSeconds,
-		float64(after.Failovers-before.Failovers)/nodeSeconds, float64(after.Repairs-before.Repairs)/nodeSeconds,
-		after.Fetches-before.Fetches)
+		float64(after.Failovers-before.Failovers)/nodeSeconds,
+		float64(after.Repairs-before.Repairs)/nodeSeconds,
+		after.Fetches-before.Fetches,
+	)
 }
