@@ -125,6 +125,7 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 	err = c.openIndexes(openIndex)
 	if err == nil {
 		err = errors.Join(
+			c.keys.runs.removeUnlisted(),
 			durable.SyncDirectory(options.FS, options.Directory),
 			durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)),
 		)
@@ -159,16 +160,18 @@ func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
 	}
 	c.keys = keyTable{
 		file:        keys.File,
-		layout:      c.keyLayout,
+		runs:        keyRuns{options: &c.options, create: c.options.FS.Create},
 		storedCount: c.keyCount,
 		census:      *c.getKeyCensus(),
 		writtenEnd:  1,
 	}
-	c.keys.growFilters()
+	c.files = append(c.files, &c.keys.runs)
+	c.keys.growFilters(c.keyCount)
 	if c.appliedIndex == 0 {
 		return nil
 	}
-	c.keys.writtenEnd = c.keyLayout.getWrittenSlotEnd(c.keyCount)
+	c.keys.writtenEnd = getWrittenSlotEnd(c.keyCount)
+	err = c.keys.runs.openListed(slotfile.OpenOrEmpty(c.options.FS), c.keyRuns)
 	for _, index := range c.listIndexes() {
 		// The last slot reveals a truncation now, and not in the middle of a request.
 		err = errors.Join(err, index.CheckStamp(c.appliedIndex, c.log.Last().Index), index.Verify(index.end-1, index.end))
@@ -200,7 +203,7 @@ func (c *Chain) listIndexes() []checkpointedIndex {
 		{c.log.Index().File, stored.appliedIndex + 1},
 		{c.blocks.File, stored.head.Sequence + 1},
 		{c.summaries.File, stored.head.Sequence/summaryBlocks + 1},
-		{c.keys.file, stored.keyLayout.getWrittenSlotEnd(stored.keyCount)},
+		{c.keys.file, getWrittenSlotEnd(stored.keyCount)},
 	}
 }
 

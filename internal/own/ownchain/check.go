@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -112,13 +113,15 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 	}
 	chain := newChain(*options, log, checkpoint)
 	err = chain.openIndexes(openIndex)
+	chain.keys.runs.create, chain.keys.runs.isTemporary = createIndex, true
 	if checkpoint.appliedIndex > 0 && (err == nil || errors.Is(err, slotfile.ErrCorrupt)) {
 		for _, index := range chain.listIndexes() {
 			err = errors.Join(err, index.Verify(0, index.end))
 		}
 		if err == nil {
 			err = errors.Join(
-				chain.keys.census.verify(chain.keys.file, keyPageSlots, checkpoint.keyLayout.getSlotEnd(checkpoint.keyCount)),
+				chain.keys.census.verify(chain.keys.file, keyPageSlots, getKeySlotEnd(checkpoint.keyCount)),
+				(&keyRunScrub{pending: checkpoint.keyRuns}).verify(options, math.MaxInt64),
 				chain.getErasureCensus().verify(1, checkpoint.head.Sequence),
 			)
 		}

@@ -20,14 +20,16 @@ const (
 	checkpointFileName = "checkpoint"
 	// checkpointSeedName seeds the checksum, and so tells the format.
 	checkpointSeedName = checkpointFileName + "/5"
-	// extendedSeedName replaces it if the checkpoint starts with that of the archive and the keyLayout. Either needs a
+	// extendedSeedName replaces it if the checkpoint starts with that of the archive and the runs of keys. Either needs a
 	// finalized upgrade.
-	extendedSeedName = checkpointFileName + "/6"
+	extendedSeedName = checkpointFileName + "/7"
 
 	// A checkpoint is due after this many changed slots or bytes of log. They
 	// bound the memory of the indexes and the replay at start-up.
 	checkpointSlots = 1 << 15
 	checkpointBytes = 32 << 20
+	// By default the hash tables take the first 16,384 keys, so that a short chain has few files.
+	checkpointBytesPerTableKey = 2 << 10
 )
 
 // SigningKey is a key with the block in which it took effect.
@@ -45,10 +47,11 @@ type state struct {
 	appliedIndex  uint64
 	appliedOffset int64
 	// appliedChecksum ties the checkpoint to the log that it was made from.
-	appliedChecksum    uint32
-	head               block.ID
+	appliedChecksum uint32
+	head            block.ID
+	// keyCount keys are in the hash tables. keyRuns have the others, and are current only in a checkpoint that has run.
 	keyCount           uint64
-	keyLayout          keyLayout
+	keyRuns            []keyRunInfo
 	unresolvedSequence uint64
 	signingKeys        []SigningKey
 	archiveCheckpoint  string
@@ -74,8 +77,11 @@ func (s *state) getKeyCensus() *keyCensus { return &keyCensus{s.head.Sequence, s
 
 func (s *state) encode(options *Options) []byte {
 	data, seedName := []byte(nil), checkpointSeedName
-	if s.archiveCheckpoint != "" || s.keyLayout != 0 {
-		data = binary.BigEndian.AppendUint64(binenc.AppendPrefixed(data, s.archiveCheckpoint), uint64(s.keyLayout))
+	if s.archiveCheckpoint != "" || len(s.keyRuns) > 0 {
+		data = binary.AppendUvarint(binenc.AppendPrefixed(data, s.archiveCheckpoint), uint64(len(s.keyRuns)))
+		for _, run := range s.keyRuns {
+			data = binary.AppendUvarint(binary.BigEndian.AppendUint64(data, run.id), run.keyCount)
+		}
 		seedName = extendedSeedName
 	}
 	data = s.head.AppendEncoding(data)
@@ -114,7 +120,10 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	switch binary.BigEndian.Uint64(data[len(fields):]) {
 	case uint64(checksum.ComputeSeeded(options.getSeed(extendedSeedName), fields)):
 		stored.archiveCheckpoint = string(reader.ReadPrefixed("archive checkpoint", maxArchiveCheckpointBytes))
-		stored.keyLayout = keyLayout(reader.ReadUint64("key layout"))
+		stored.keyRuns = make([]keyRunInfo, reader.ReadCount("key run count", math.MaxInt32, 1))
+		for i := range stored.keyRuns {
+			stored.keyRuns[i] = keyRunInfo{reader.ReadUint64("key run"), reader.ReadUvarint("key count", 1, maxMergedKeys)}
+		}
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), fields)):
 	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName+"/4"), fields)),
 		uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
@@ -169,9 +178,11 @@ func (c *Chain) GetCheckpointLoad() float64 {
 	slotCount := uint64(c.blocks.ChangedCount()) + c.appliedIndex - c.checkpointed.appliedIndex
 	return max(
 		float64(slotCount)/checkpointSlots,
-		float64(c.appliedOffset-c.checkpointed.appliedOffset)/float64(cmp.Or(c.options.CheckpointBytes, checkpointBytes)),
+		float64(c.appliedOffset-c.checkpointed.appliedOffset)/float64(c.getCheckpointBytes()),
 	)
 }
+
+func (c *Chain) getCheckpointBytes() int64 { return cmp.Or(c.options.CheckpointBytes, checkpointBytes) }
 
 // Checkpoint makes the indexes durable as of one applied entry.
 type Checkpoint struct {
@@ -184,10 +195,10 @@ type Checkpoint struct {
 
 // BeginCheckpoint captures the current state. Only one checkpoint is active at a time.
 func (c *Chain) BeginCheckpoint() *Checkpoint {
-	if _, finalized := c.log.GetFinalized(); c.keyLayout == 0 && finalized >= protocol.V5 {
-		c.keyLayout = selectKeyLayout(c.keys.writtenEnd)
-	}
-	c.keyCount, c.keys.layout = c.keys.getCount(), c.keyLayout
+	_, finalized := c.log.GetFinalized()
+	writesRun := finalized >= protocol.V5 && int64(c.keys.storedCount) >= c.getCheckpointBytes()/checkpointBytesPerTableKey
+	keyFlush := c.keys.beginFlush(c.appliedIndex, c.head.Sequence, writesRun)
+	c.keyCount = keyFlush.countTableKeys()
 	c.log.Protect(c.appliedOffset)
 	stamp, captured := c.appliedIndex, c.state
 	captured.missingContent = c.missingContent.clone()
@@ -196,7 +207,7 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 		chain:          c,
 		state:          captured,
 		overwriteCount: c.log.ReleaseOverwrites(),
-		keyFlush:       c.keys.beginFlush(stamp, c.head.Sequence),
+		keyFlush:       keyFlush,
 	}
 	checkpoint.flushes = []func() error{
 		// The slot of a committed entry never changes, so it has no older valid value to revert to.
@@ -232,7 +243,7 @@ func (p *Checkpoint) flushIndexes() error {
 	if err := p.keyFlush.run(); err != nil {
 		return err
 	}
-	p.state.keyPageCounts = p.keyFlush.census.pageCounts
+	p.state.keyPageCounts, p.state.keyRuns = p.keyFlush.census.pageCounts, p.keyFlush.runs
 	return nil
 }
 
@@ -242,6 +253,6 @@ func (p *Checkpoint) End() {
 	chain.log.Index().EndFlush()
 	chain.blocks.EndFlush()
 	chain.summaries.EndFlush()
-	chain.keys.endFlush(p.keyFlush.census)
+	chain.keys.endFlush(p.keyFlush)
 	chain.checkpointed = p.state
 }

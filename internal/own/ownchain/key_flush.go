@@ -13,42 +13,47 @@ type keyFlush struct {
 	firstOrdinal uint64
 	// The unused slots from fillFirst to fillEnd, exclusive, are written first.
 	fillFirst, fillEnd uint64
-	// census is complete after run.
+	// tableKeys and runKeys divide the keys of the flush.
+	tableKeys, runKeys keyBatch
+	// census and runs are complete after run.
 	census keyCensus
+	runs   []keyRunInfo
 	page   keyPage
 }
 
 // beginFlush takes the added keys, which belong to the blocks up to lastSequence.
-func (t *keyTable) beginFlush(stamp, lastSequence uint64) *keyFlush {
-	t.growFilters()
+func (t *keyTable) beginFlush(stamp, lastSequence uint64, writesRun bool) *keyFlush {
 	t.flushing, t.added = t.added, keyBatch{}
-	flush := &keyFlush{
-		table:        t,
-		stamp:        stamp,
-		firstOrdinal: t.storedCount,
-		fillFirst:    t.writtenEnd,
-		fillEnd:      t.layout.getWrittenSlotEnd(t.getCount()),
-		census:       keyCensus{lastSequence, make([]byte, t.layout.getSlotEnd(t.getCount())/keyPageSlots)},
+	flush := &keyFlush{table: t, stamp: stamp, firstOrdinal: t.storedCount, fillFirst: t.writtenEnd, tableKeys: t.flushing}
+	if writesRun {
+		flush.tableKeys, flush.runKeys = keyBatch{}, t.flushing
 	}
+	t.growFilters(flush.countTableKeys())
+	flush.fillEnd = getWrittenSlotEnd(flush.countTableKeys())
+	flush.census = keyCensus{lastSequence, make([]byte, getKeySlotEnd(flush.countTableKeys())/keyPageSlots)}
 	t.writtenEnd = flush.fillEnd
 	return flush
 }
 
-func (t *keyTable) endFlush(census keyCensus) {
-	t.census = census
-	t.storedCount += uint64(len(t.flushing.digests))
-	t.flushing = keyBatch{}
+// countTableKeys returns the number of keys in the hash tables after the flush.
+func (f *keyFlush) countTableKeys() uint64 { return f.firstOrdinal + uint64(len(f.tableKeys.digests)) }
+
+func (t *keyTable) endFlush(flush *keyFlush) {
+	t.census, t.storedCount, t.runs.current, t.flushing = flush.census, flush.countTableKeys(), t.runs.next, keyBatch{}
 }
 
-func (f *keyFlush) run() error {
+func (f *keyFlush) run() (err error) {
+	if f.runs, err = f.table.runs.flush(f.runKeys); err != nil {
+		return err
+	}
 	copy(f.census.pageCounts, f.table.census.pageCounts)
 	// This drops the keys that an interrupted checkpoint has left there. Replay has added them again.
 	unusedSlot := encodeKeySlot(make([]byte, keySlotBytes), KeyDigest{}, unusedSequence)
 	if err := f.table.file.Fill(f.fillFirst, f.fillEnd, unusedSlot); err != nil {
 		return err
 	}
-	digests, ordinal := f.table.flushing.digests, f.firstOrdinal
-	for generation := f.table.layout.getFirst(); len(digests) > 0; generation = generation.getNext() {
+	digests, ordinal := f.tableKeys.digests, f.firstOrdinal
+	for generation := firstKeyGeneration; len(digests) > 0; generation = generation.getNext() {
 		endOrdinal := max(generation.getNext().firstOrdinal, ordinal)
 		count := min(endOrdinal-ordinal, uint64(len(digests)))
 		if err := f.insertKeys(generation, digests[:count]); err != nil {
@@ -72,7 +77,7 @@ func (f *keyFlush) insertKeys(generation keyGeneration, digests []KeyDigest) err
 		if err != nil {
 			return err
 		}
-		f.page.put(index, digest, f.table.flushing.sequences[digest])
+		f.page.put(index, digest, f.tableKeys.sequences[digest])
 	}
 	return nil
 }

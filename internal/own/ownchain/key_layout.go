@@ -1,55 +1,19 @@
 package ownchain
 
-import "math"
+// keyGeneration is one hash table of the series. They grow fourfold and are filled to half, which keeps their probes
+// short and their number small. Its slotCount is a power of 2.
+type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
 
-// keyLayout gives the sizes of the key table's hash tables. The first ones grow fourfold and are filled to half, which
-// keeps their probes short and their number small. From the slot with its value on they double and are filled to three
-// quarters, so that a long chain takes 43 to 85 bytes per key instead of 64 to 256. 0, as in an earlier release, is never.
-type keyLayout uint64
-
-// selectKeyLayout returns the layout that doubles the tables beyond those with filters, and beyond writtenEnd.
-func selectKeyLayout(writtenEnd uint64) keyLayout {
-	generation := keyLayout(0).getFirst()
-	for generation.firstSlot < writtenEnd || generation.firstSlot+generation.slotCount <= maxFilteredSlots {
-		generation = generation.getNext()
-	}
-	return keyLayout(generation.firstSlot)
-}
-
-// keyGeneration is one hash table of the series. Its slotCount is a power of 2.
-type keyGeneration struct {
-	firstSlot, slotCount, firstOrdinal uint64
-	firstDoubledSlot                   uint64
-}
-
-// getFirst returns a small table, so that a short chain has a small file.
-func (l keyLayout) getFirst() keyGeneration {
-	first := keyGeneration{firstSlot: keyPageSlots, slotCount: 512, firstDoubledSlot: uint64(l)}
-	if l == 0 {
-		first.firstDoubledSlot = math.MaxUint64
-	}
-	return first
-}
+// firstKeyGeneration is a small table, so that a short chain has a small file.
+var firstKeyGeneration = keyGeneration{firstSlot: keyPageSlots, slotCount: 512}
 
 func (g keyGeneration) getNext() keyGeneration {
-	next := keyGeneration{
-		g.firstSlot + g.slotCount,
-		max(4*g.slotCount, 1<<16),
-		g.firstOrdinal + g.slotCount/2,
-		g.firstDoubledSlot,
-	}
-	if g.firstSlot >= g.firstDoubledSlot {
-		next.firstOrdinal += g.slotCount / 4
-	}
-	if next.firstSlot >= g.firstDoubledSlot {
-		next.slotCount = 2 * g.slotCount
-	}
-	return next
+	return keyGeneration{g.firstSlot + g.slotCount, max(4*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
 }
 
-// getSlotEnd returns the slot after the hash tables that keyCount keys use.
-func (l keyLayout) getSlotEnd(keyCount uint64) uint64 {
-	generation := l.getFirst()
+// getKeySlotEnd returns the slot after the hash tables that keyCount keys use.
+func getKeySlotEnd(keyCount uint64) uint64 {
+	generation := firstKeyGeneration
 	for generation.firstOrdinal < keyCount {
 		generation = generation.getNext()
 	}
@@ -59,8 +23,8 @@ func (l keyLayout) getSlotEnd(keyCount uint64) uint64 {
 // getWrittenSlotEnd returns the slot after those that the file has with keyCount keys. The unused slots of the next
 // hash table are written while the last keys of the current one arrive, so that no single checkpoint has to write
 // gigabytes.
-func (l keyLayout) getWrittenSlotEnd(keyCount uint64) uint64 {
-	generation := l.getFirst()
+func getWrittenSlotEnd(keyCount uint64) uint64 {
+	generation := firstKeyGeneration
 	for generation.getNext().firstOrdinal < keyCount {
 		generation = generation.getNext()
 	}

@@ -28,13 +28,12 @@ func encodeKeySlot(slot []byte, digest KeyDigest, sequence uint64) []byte {
 }
 
 // keyTable maps idempotency keys to sequences. It is a series of linear-probing
-// hash tables in one file. Each takes its share of keys and is never rehashed. With the filters, a new
-// key among 100 million costs five small reads.
+// hash tables in one file. Each takes its share of keys and is never rehashed. A checkpoint rewrites a page
+// for each key of a large table, so from protocol.V5 on all but the first keys go to runs.
 type keyTable struct {
 	file *slotfile.File
-	// layout changes only before a flush, and only for tables that are not written yet.
-	layout keyLayout
-	// storedCount keys are in the file. The others are in flushing, then in added.
+	runs keyRuns
+	// storedCount keys are in the file. The others are in runs, in flushing, then in added.
 	storedCount uint64
 	census      keyCensus
 	flushing    keyBatch
@@ -82,9 +81,9 @@ func computeFilters(page *keyPage) (filters [keyPageSlots / probeSlots]uint64) {
 	return filters
 }
 
-// growFilters covers the hash tables in use. No flush may be running.
-func (t *keyTable) growFilters() {
-	if count := int(min(t.layout.getSlotEnd(t.getCount()), maxFilteredSlots) / probeSlots); count > len(t.filters) {
+// growFilters covers the hash tables of keyCount keys. No flush may be running.
+func (t *keyTable) growFilters(keyCount uint64) {
+	if count := int(min(getKeySlotEnd(keyCount), maxFilteredSlots) / probeSlots); count > len(t.filters) {
 		previous := t.filters
 		t.filters = make([]atomic.Uint64, count)
 		for i := range previous {
@@ -99,10 +98,6 @@ func (t *keyTable) getFilter(slot uint64) *atomic.Uint64 {
 		return &t.filters[index]
 	}
 	return nil
-}
-
-func (t *keyTable) getCount() uint64 {
-	return t.storedCount + uint64(len(t.flushing.digests)+len(t.added.digests))
 }
 
 func (t *keyTable) add(digest KeyDigest, sequence uint64) {
@@ -122,7 +117,10 @@ func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (u
 	if afterSequence >= t.census.lastSequence {
 		return 0, nil
 	}
-	for generation := t.layout.getFirst(); generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
+	if sequence, err := t.runs.find(&digest, t.lookupPage.slots[:]); sequence > afterSequence || err != nil {
+		return sequence, err
+	}
+	for generation := firstKeyGeneration; generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
 		filter, bits := t.getFilter(generation.getRun(digest, 0)), getFilterBits(digest)
 		if filter != nil && filter.Load() != 0 && filter.Load()&bits != bits {
 			continue

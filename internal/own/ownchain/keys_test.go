@@ -22,9 +22,9 @@ func TestFiltersPassEveryStoredKeyAndFewOthers(t *testing.T) {
 	for index, digest := range digests[:keyCount] {
 		sequence := uint64(index + 1)
 		if keys.add(digest, sequence); sequence%1000 == 0 {
-			flush := keys.beginFlush(sequence, sequence)
+			flush := keys.beginFlush(sequence, sequence, false)
 			requireNoError(t, flush.run())
-			keys.endFlush(flush.census)
+			keys.endFlush(flush)
 		}
 	}
 	for index, digest := range digests[:keyCount] {
@@ -44,7 +44,7 @@ func TestFiltersPassEveryStoredKeyAndFewOthers(t *testing.T) {
 // BenchmarkNewKey reports what an unused idempotency key costs beside storedCount others: its lookup, and its share of
 // a checkpoint.
 func BenchmarkNewKey(b *testing.B) {
-	const keysPerCheckpoint = 60_000
+	const keysPerCheckpoint = checkpointSlots
 	options := getOptions(vfs.Default)
 	options.Directory = b.TempDir()
 	chain := testnetwork.Must(Open(options))
@@ -60,14 +60,14 @@ func BenchmarkNewKey(b *testing.B) {
 			}
 			keys.add(digest, sequence)
 		}
-		start, flush := time.Now(), keys.beginFlush(sequence, sequence)
+		start, flush := time.Now(), keys.beginFlush(sequence, sequence, sequence > keysPerCheckpoint)
 		requireNoError(b, flush.run())
-		keys.endFlush(flush.census)
+		keys.endFlush(flush)
 		return time.Since(start)
 	}
-	for _, storedCount := range []uint64{1e6, 4e6, 16e6} {
+	for _, storedCount := range []uint64{1e6, 4e6, 16e6, 64e6} {
 		for sequence < storedCount {
-			addKeys(min(storedCount-sequence, 2e6), false)
+			addKeys(keysPerCheckpoint, false)
 		}
 		b.Run(fmt.Sprint(storedCount), func(b *testing.B) {
 			var flushTime time.Duration

@@ -25,6 +25,7 @@ type Scrub struct {
 	chain *Chain
 	// The pass has checked everything up to these.
 	index, sequence, keySlot, summarySlot uint64
+	keyRuns                               keyRunScrub
 	// entrySequence is the last block of the entries up to index.
 	entrySequence uint64
 	// erasedRegions are those that the step has yet to read back.
@@ -77,7 +78,9 @@ func (r *windowReader) read(windowIndex int, offset int64, length uint32) ([]byt
 }
 
 // NewScrub returns a pass that starts at the first block.
-func (c *Chain) NewScrub() *Scrub { return &Scrub{chain: c} }
+func (c *Chain) NewScrub() *Scrub {
+	return &Scrub{chain: c, keyRuns: keyRunScrub{pending: c.checkpointed.keyRuns}}
+}
 
 // PrepareStep returns a job, for any goroutine, that checks the next part.
 func (s *Scrub) PrepareStep() func() error {
@@ -90,16 +93,17 @@ func (s *Scrub) PrepareStep() func() error {
 			s.IsComplete = true
 			return nil
 		}
-		keyEnd, summaryEnd := limit.keyLayout.getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
+		keyEnd, summaryEnd := getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
 		firstKeySlot, firstSummarySlot := s.advanceCursor(&s.keySlot, keyEnd), s.advanceCursor(&s.summarySlot, summaryEnd)
 		err := errors.Join(
 			limit.getKeyCensus().verify(s.chain.keys.file, firstKeySlot-firstKeySlot%keyPageSlots, s.keySlot),
+			s.keyRuns.verify(&s.chain.options, s.scaleLimit(scrubIndexSlots)),
 			s.chain.summaries.Verify(firstSummarySlot, s.summarySlot),
 			s.checkEntries(limit.appliedIndex, &entryCursor),
 			s.checkContents(&contentCursor),
 			s.checkErasedRegions(),
 		)
-		s.IsComplete = s.keySlot == keyEnd && s.summarySlot == summaryEnd &&
+		s.IsComplete = s.keySlot == keyEnd && len(s.keyRuns.pending) == 0 && s.summarySlot == summaryEnd &&
 			s.index == limit.appliedIndex && s.sequence == limit.head.Sequence
 		return err
 	}
