@@ -47,6 +47,30 @@ added links; all members stayed ready and converged. The links opened after its 
 The siblings' addresses default to the endpoints, so an update that removed them would have cut an organization's own links. The nodes
 then use the endpoints of their genesis and amendment files.
 
+## Under load
+
+[`join_under_load.py`](experiments/outbound-only/join_under_load.py) uses the manual's commands. Five founders, two members behind NAT and
+a later one with endpoints run at degree 2, each node in its own namespace, with 150 appends/s each and no added delay. Every node's frontier is
+read five times a second and compared by hash. After each phase, every node's links must equal those that `amendment show` has announced.
+
+| Longest time until every node exposes a block, s | Before the fix, one run | Two runs |
+|---|---|---|
+| The two join | 0.7, 0.7 | 0.5-1.2 |
+| Steady load | 0.3 | 0.3, 0.3 |
+| One restarts its nodes in turn | 1.1 | 1.2, 0.9 |
+| From the restart of all its nodes, killed for 5 s | 1.1 | 1.1, 1.0 |
+| The same of all its peers | 1.6 | 1.8, 1.6 |
+| The NAT forgets its connections, and the peers reset them | 0.4 | 0.4, 0.4 |
+| A peer moves its endpoints | 1.2 | 1.2, 1.5 |
+| A peer is revoked | 0.3 | 0.6, 0.6 |
+| A member with endpoints joins | 1.2 | 1.4, 1.0 |
+| From its restart, after all its peers have moved | **not within 20** | 2.7, 2.8 |
+
+The last phase failed: the member dialed its peers' old addresses, and nobody can call it. A member with endpoints learns such updates
+from the peers that call it. Now a node without a link to a peer asks one further member every 2 s, in random order. Asking all at once
+would be 300 handshakes, and a fixed few can have moved too. The member stays cut off if every member that it knows has moved,
+or if its firewall permits only its former peers.
+
 ## Limits
 
 An outbound-only member whose inherited peers are all outbound-only has no link until one of its two added peers has upgraded, or has an entry in `mesh.peers`.

@@ -168,7 +168,7 @@ func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1
 	}
 	if n.isDegraded.Load() {
 		status.Ready, status.WaitingFor = false, []string{"node 0 has not answered"}
-		status.Cluster.LeaderIndex, status.Links = nil, status.Links[1:]
+		status.Cluster.LeaderIndex, status.Cluster.Paired, status.Links = nil, true, status.Links[1:]
 		status.CatchUp = &lacev1.CatchUpStatus{Active: true, Source: "peer", RemainingBlocks: 13_000_000}
 	}
 	return status, nil

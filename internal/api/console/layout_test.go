@@ -19,7 +19,8 @@ func TestPanelHeadersFitAtEveryWidth(t *testing.T) {
 		page.runActions(chromedp.EmulateViewport(width, 800))
 		clipped := evaluateScript[[]string](page, `[...document.querySelectorAll(".panel-header > *")].filter((element) =>
 			element.getBoundingClientRect().right > element.closest(".panel").getBoundingClientRect().right
-		).map((element) => element.textContent)`)
+		).concat([...document.querySelectorAll(".tile")].filter((tile) => tile.scrollWidth > tile.clientWidth))
+			.map((element) => element.textContent)`)
 		if len(clipped) > 0 {
 			t.Errorf("at %d px, the panels cut off %q", width, clipped)
 		}

@@ -95,7 +95,7 @@ func (e *explanation) explainNode(found *symptom) {
 	switch {
 	case found.kind == symptomPause:
 		e.add(lacev1.CausePause, subject,
-			"%s pauses: its process did not run for %s recently, up to %s at a time. "+
+			"%s pauses: its process did not run for at least %s recently, and %s at a time. "+
 				"Check its host for CPU limits, swapping and virtual machine migrations.",
 			node, latency.Format(found.total), duration)
 	case found.kind == symptomBusy:
