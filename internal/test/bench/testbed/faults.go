@@ -132,7 +132,7 @@ func (b *Testbed) startFault(ctx context.Context, n *Node, faultIndex int) (end 
 		return n.resume, n.pause()
 	case workload.Throttle:
 		ctx, cancel := context.WithCancel(ctx)
-		go n.throttle(ctx, fault.Share, b.trial.Workload.NewRandom("throttle", faultIndex, n.ID.Organization, n.ID.Index))
+		go n.throttle(ctx, fault, b.trial.Workload.NewRandom("throttle", faultIndex, n.ID.Organization, n.ID.Index))
 		return func() error {
 			cancel()
 			return nil

@@ -7,19 +7,18 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
-// A busy host takes a virtual core away for this long at a time.
-const minThrottleGap, maxThrottleGap = 5 * time.Millisecond, 40 * time.Millisecond
-
-// throttle stops and continues the node's process until ctx ends, so that it can run for share of the time.
-func (n *Node) throttle(ctx context.Context, share float64, random *rand.Rand) {
-	began := time.Now()
+// throttle stops and continues the node's process until ctx ends, so that it can run for the fault's share of the time.
+func (n *Node) throttle(ctx context.Context, fault *workload.Fault, random *rand.Rand) {
+	began, share := time.Now(), fault.Share
 	var stoppedTime time.Duration
 	for share < 1 && ctx.Err() == nil {
 		stoppedAt := time.Now()
 		n.setThrottled(true)
-		ctxtime.Sleep(ctx, minThrottleGap+time.Duration(random.Int64N(int64(maxThrottleGap-minThrottleGap))))
+		gapMS := fault.GapMS[0] + random.Float64()*(fault.GapMS[1]-fault.GapMS[0])
+		ctxtime.Sleep(ctx, workload.Seconds(gapMS/1000).Duration())
 		n.setThrottled(false)
 		// The totals are measured, so that late timers do not change the share.
 		stoppedTime += time.Since(stoppedAt)

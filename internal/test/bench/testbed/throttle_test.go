@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/subprocess"
 	"github.com/salvora/blocklace/internal/test/bench/process"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
 func TestThrottleTakesCPUTimeAwayAndLeavesTheProcessRunning(t *testing.T) {
@@ -22,7 +23,7 @@ func TestThrottleTakesCPUTimeAwayAndLeavesTheProcessRunning(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	began, n := time.Now(), &Node{process: spinner}
-	n.throttle(ctx, 0.2, rand.New(rand.NewPCG(1, 1)))
+	n.throttle(ctx, &workload.Fault{Share: 0.2, GapMS: [2]float64{5, 40}}, rand.New(rand.NewPCG(1, 1)))
 
 	// The bound leaves room for late timers, and a busy machine only lowers the share further.
 	used := spinner.GetCPUTime()

@@ -192,7 +192,7 @@ var actionFields = map[Action]fieldSet{
 	Upgrade:     {optional: "nodes"},
 	Partition:   {optional: "nodes others"},
 	Degrade:     {optional: "nodes delay_ms mbit_s"},
-	Throttle:    {required: "share", optional: "nodes"},
+	Throttle:    {required: "share", optional: "nodes gap_ms"},
 	Equivocate:  {required: "count", optional: "nodes depth recipients"},
 	Withhold:    {optional: "nodes"},
 	Forge:       {required: "count", optional: "nodes"},
@@ -203,7 +203,7 @@ var actionFields = map[Action]fieldSet{
 // UnmarshalJSON implements json.Unmarshaler.
 func (f *Fault) UnmarshalJSON(data []byte) error {
 	type plain Fault
-	*f = Fault{Depth: 1}
+	*f = Fault{Depth: 1, GapMS: [2]float64{5, 40}}
 	return decodeVariant(
 		data,
 		(*plain)(f),

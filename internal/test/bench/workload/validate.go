@@ -188,7 +188,7 @@ func (v *validator) checkFault(f *Fault) {
 	v.require(!needsCount || f.Count > 0, "count is %d, expected at least 1", f.Count)
 	if f.Action == Throttle {
 		v.require(f.Share > 0 && f.Share <= 1, "share is %v, expected more than 0 and at most 1", f.Share)
-		v.require(v.workload.NodeResources != nil, "action is throttle, which needs node_resources")
+		v.require(f.GapMS[0] > 0 && f.GapMS[0] <= f.GapMS[1], "gap_ms is %v, expected [min, max] above 0", f.GapMS)
 	}
 	if f.Action == ImportForks {
 		v.require(len(f.Offender) == 1 && v.workload.FindFault(Equivocate, f.Offender[0]) != nil,

@@ -193,6 +193,7 @@ type Fault struct {
 	Depth         int          `json:"depth"`
 	Recipients    []Selector   `json:"recipients"`
 	Share         float64      `json:"share"`
+	GapMS         [2]float64   `json:"gap_ms"`
 	Offender      Selector     `json:"offender"`
 }
 
