@@ -113,6 +113,11 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		request.Limits = f.listLimits(source)
 	}
 	wire.SendBulk(source.link, request)
+	// Each pack has a signature of every creator, so the small ones that the first credit implies would take a slow
+	// node several times as long.
+	if f.options.Table.IsReadingLate() {
+		wire.SendBulk(source.link, &wire.FetchCredit{FetchID: current.id, PackBytes: uint64(window / 2)})
+	}
 }
 
 func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Time) int64 {

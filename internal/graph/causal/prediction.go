@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // These limits keep the work of a prediction proportional to the ranges that arrive.
 const (
-	maxPredictionRounds  = 16
+	maxPredictionRounds  = 64
 	maxPendingPerArrival = 4
 )
 
@@ -25,44 +26,71 @@ func (g *Gate) PredictHeads(arriving []*block.HashedRange) map[block.MemberID]ui
 			ranges = append(ranges, entry.Range)
 		}
 	}
-	heads := map[block.MemberID]uint64{}
-	getHead := func(creator block.MemberID) uint64 {
-		head, isKnown := heads[creator]
-		if !isKnown {
-			head = g.view.Head(creator).Sequence
-			heads[creator] = head
-		}
-		return head
-	}
-	// Each range is assumed to commit, and then the assumption is withdrawn until it is consistent.
-	type extension struct {
-		*block.HashedRange
-		previousHead uint64
-	}
-	var extensions []extension
+	p := prediction{view: g.view, chains: make(map[block.MemberID]*predictedChain, len(arriving))}
 	byteCount := 0
 	for _, signed := range slices.Concat(ranges, arriving) {
-		if head := getHead(signed.Creator); signed.First-1 <= head && signed.Last() > head {
-			extensions, heads[signed.Creator] = append(extensions, extension{signed, head}), signed.Last()
+		if p.assumeCommit(signed) {
 			byteCount += signed.EncodedSize()
 		}
 	}
 	for round := 0; round < maxPredictionRounds && byteCount <= g.maxGroupBytes; round++ {
-		isConsistent := true
-		for _, assumed := range extensions {
-			if assumed.Last() > heads[assumed.Creator] {
-				continue
-			}
-			for _, pointer := range assumed.Pointers() {
-				if pointer.ID.Sequence > getHead(pointer.ID.Creator) {
-					heads[assumed.Creator], isConsistent = assumed.previousHead, false
-					break
-				}
-			}
+		if p.withdrawOpenRanges() {
+			continue
 		}
-		if isConsistent {
-			return heads
+		heads := make(map[block.MemberID]uint64, len(p.chains))
+		for creator, chain := range p.chains {
+			heads[creator] = chain.head
 		}
+		return heads
 	}
 	return nil
+}
+
+// prediction assumes that each range commits, and then withdraws that assumption until it is consistent.
+type prediction struct {
+	view         blockstore.View
+	chains       map[block.MemberID]*predictedChain
+	dependencies []dependency
+}
+
+type predictedChain struct{ committed, head uint64 }
+
+// dependency is a pointer to a block that is not committed. Without that block, source ends at previousHead.
+type dependency struct {
+	source, target               *predictedChain
+	previousHead, targetSequence uint64
+}
+
+func (p *prediction) getChain(creator block.MemberID) *predictedChain {
+	chain := p.chains[creator]
+	if chain == nil {
+		committed := p.view.Head(creator).Sequence
+		chain = &predictedChain{committed, committed}
+		p.chains[creator] = chain
+	}
+	return chain
+}
+
+// assumeCommit returns false for a range that does not extend its chain.
+func (p *prediction) assumeCommit(signed *block.HashedRange) bool {
+	source := p.getChain(signed.Creator)
+	if signed.First-1 > source.head || signed.Last() <= source.head {
+		return false
+	}
+	for _, pointer := range signed.Pointers() {
+		if target := p.getChain(pointer.ID.Creator); pointer.ID.Sequence > target.committed {
+			p.dependencies = append(p.dependencies, dependency{source, target, source.head, pointer.ID.Sequence})
+		}
+	}
+	source.head = signed.Last()
+	return true
+}
+
+func (p *prediction) withdrawOpenRanges() (hasChanged bool) {
+	for _, next := range p.dependencies {
+		if next.previousHead < next.source.head && next.targetSequence > next.target.head {
+			next.source.head, hasChanged = next.previousHead, true
+		}
+	}
+	return hasChanged
 }

@@ -2,10 +2,8 @@ package keytable
 
 import (
 	"crypto/sha512"
-	"slices"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -13,9 +11,9 @@ import (
 // batch compares the encoding of [S]B - [k]A with R, with one field inversion for all signatures. It reuses its
 // memory, and is not safe for concurrent use.
 type batch struct {
-	points   []projectivePoint
+	points   []extendedPoint
 	indexes  []int // of the check of each point
-	prefixes []field.Element
+	prefixes []element
 	terms    []term
 	input    []byte
 	// loadSink keeps the compiler from removing the loads of sumTerms.
@@ -42,44 +40,29 @@ func (b *batch) finish(checks []block.SignatureCheck, results []bool) {
 	if len(b.points) == 0 {
 		return
 	}
-	b.prefixes = slices.Grow(b.prefixes[:0], len(b.points))[:len(b.points)]
-	normalizePoints(b.points, b.prefixes)
+	b.prefixes = invertAll(len(b.points), func(index int) *element { return &b.points[index].z }, b.prefixes)
 	for position, index := range b.indexes {
-		encoding := [32]byte(b.points[position].y.Bytes())
-		encoding[31] |= byte(b.points[position].x.IsNegative()) << 7
+		point := &b.points[position]
+		point.x.multiply(&point.x, &point.z)
+		point.y.multiply(&point.y, &point.z)
+		x, y := point.x.export(), point.y.export()
+		encoding := [32]byte(y.Bytes())
+		encoding[31] |= byte(x.IsNegative()) << 7
 		results[index] = encoding == [32]byte(checks[index].Signature[:32])
 	}
 	b.points, b.indexes = b.points[:0], b.indexes[:0]
 }
 
-// sumTerms uses the mixed addition in extended coordinates, which takes seven multiplications.
-func (b *batch) sumTerms() projectivePoint {
+func (b *batch) sumTerms() extendedPoint {
 	// Go has no prefetch instruction. These independent loads of both cache lines let the misses overlap.
 	var sink uint64
 	for _, next := range b.terms {
 		sink += next.entry.sum[0] + next.entry.product[3]
 	}
 	b.loadSink = sink
-	x, y, z := element{}, element{1}, element{1}
-	var t, lower, upper, cross, e, f, g, h element
+	sum := extendedPoint{y: element{1}, z: element{1}}
 	for _, next := range b.terms {
-		sum, difference, zPlusCross, zMinusCross := &next.entry.sum, &next.entry.difference, &g, &f
-		if next.isNegated {
-			sum, difference, zPlusCross, zMinusCross = difference, sum, zMinusCross, zPlusCross
-		}
-		lower.subtract(&y, &x)
-		upper.add(&y, &x)
-		cross.multiply(&t, &next.entry.product)
-		lower.multiply(&lower, difference)
-		upper.multiply(&upper, sum)
-		zPlusCross.add(&z, &cross)
-		zMinusCross.subtract(&z, &cross)
-		e.subtract(&upper, &lower)
-		h.add(&upper, &lower)
-		z.multiply(&f, &g)
-		x.multiply(&e, &f)
-		y.multiply(&g, &h)
-		t.multiply(&e, &h)
+		sum.addEntry(next.entry, next.isNegated)
 	}
-	return projectivePoint{x.export(), y.export(), z.export()}
+	return sum
 }

@@ -3,13 +3,14 @@ package keytable
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"filippo.io/edwards25519/field"
 )
 
 // element is an integer modulo p = 2^255 - 19, in little-endian limbs. Any value below 2^256 is valid, so a carry out
-// of the last limb is added back as 2^256 mod p. It serves only the sum of table entries, which takes a quarter less
-// time than with field.Element, whose five limbs need more multiplications and more memory.
+// of the last limb is added back as 2^256 mod p. Points take a quarter less time with it than with
+// field.Element, whose five limbs need more multiplications and more memory.
 type element [4]uint64
 
 const carryValue = 38
@@ -151,4 +152,22 @@ func (v *element) multiply(a, b *element) {
 	if carry != 0 {
 		v.propagateCarry()
 	}
+}
+
+// invertAll inverts count elements, none of which is 0, with one inversion. It returns buffer for reuse.
+func invertAll(count int, getElement func(index int) *element, buffer []element) []element {
+	prefixes, product := slices.Grow(buffer[:0], count), element{1}
+	for index := range count {
+		prefixes = append(prefixes, product)
+		product.multiply(&product, getElement(index))
+	}
+	exported := product.export()
+	product = importElement(exported.Invert(&exported))
+	for index := count - 1; index >= 0; index-- {
+		current := getElement(index)
+		original := *current
+		current.multiply(&product, &prefixes[index])
+		product.multiply(&product, &original)
+	}
+	return prefixes
 }

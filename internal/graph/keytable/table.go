@@ -5,16 +5,10 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 )
 
 // scalarBits includes one bit for the carry of the signed digits.
 const scalarBits = 254
-
-// entry is an affine point as ((y+x)/2, (y-x)/2, dxy).
-type entry struct {
-	sum, difference, product element
-}
 
 // table holds digit * 2^(windowBits*window) * P for every window and every positive digit.
 type table struct {
@@ -28,51 +22,32 @@ func countEntries(windowBits int) int {
 
 // fill computes the entries for P = point.
 func (t table) fill(point *edwards25519.Point) {
-	// The curve constant d is -121665/121666.
-	var one, half, quadrupleD, denominator field.Element
-	one.One()
-	half.Invert(half.Add(&one, &one))
-	denominator.Invert(denominator.Mult32(&one, 121666))
-	quadrupleD.Negate(quadrupleD.Mult32(&one, 4*121665)).Multiply(&quadrupleD, &denominator)
-
+	x, y, z, product := point.ExtendedCoordinates()
+	base := extendedPoint{importElement(x), importElement(y), importElement(z), importElement(product)}
 	digitCount := 1 << (t.windowBits - 1)
-	multiples, prefixes := make([]projectivePoint, digitCount), make([]field.Element, digitCount)
+	// Each entry first holds (x, y, 2z), so that the division halves x and y.
 	for entries := range slices.Chunk(t.entries, digitCount) {
-		multiple := edwards25519.NewIdentityPoint()
-		for index := range multiples {
-			x, y, z, _ := multiple.Add(multiple, point).ExtendedCoordinates()
-			multiples[index] = projectivePoint{*x, *y, *z.Add(z, z)}
-		}
-		normalizePoints(multiples, prefixes)
+		multiple, addend := base, base
 		for index := range entries {
-			halfX, halfY := &multiples[index].x, &multiples[index].y
-			var value field.Element
-			entries[index].sum = importElement(value.Add(halfY, halfX))
-			entries[index].difference = importElement(value.Subtract(halfY, halfX))
-			entries[index].product = importElement(value.Multiply(halfX, halfY).Multiply(&value, &quadrupleD))
+			entries[index].sum, entries[index].difference = multiple.x, multiple.y
+			entries[index].product.add(&multiple.z, &multiple.z)
+			if index == digitCount-1 {
+				addend = multiple
+			}
+			multiple.add(&addend)
 		}
-		point = multiple.Add(multiple, multiple)
+		base = multiple
 	}
-}
-
-type projectivePoint struct{ x, y, z field.Element }
-
-// normalizePoints divides x and y by z with one inversion for all points. The addition law is complete, so no z is 0.
-// prefixes is scratch space of at least len(points) elements.
-func normalizePoints(points []projectivePoint, prefixes []field.Element) {
-	var product, inverse field.Element
-	product.One()
-	for index := range points {
-		prefixes[index] = product
-		product.Multiply(&product, &points[index].z)
-	}
-	product.Invert(&product)
-	for index := len(points) - 1; index >= 0; index-- {
-		point := &points[index]
-		inverse.Multiply(&product, &prefixes[index])
-		product.Multiply(&product, &point.z)
-		point.x.Multiply(&point.x, &inverse)
-		point.y.Multiply(&point.y, &inverse)
+	invertAll(len(t.entries), func(index int) *element { return &t.entries[index].product }, nil)
+	for index := range t.entries {
+		next := &t.entries[index]
+		var halfX, halfY element
+		halfX.multiply(&next.sum, &next.product)
+		halfY.multiply(&next.difference, &next.product)
+		next.sum.add(&halfY, &halfX)
+		next.difference.subtract(&halfY, &halfX)
+		next.product.multiply(&halfX, &halfY)
+		next.product.multiply(&next.product, &quadrupleD)
 	}
 }
 

@@ -22,8 +22,10 @@ const (
 	baseWindowBits, keyWindowBits = 11, 6
 	// maxTableBytes bounds the tables of all keys.
 	maxTableBytes = 64 << 20
-	// minValidCount signatures precede a key's table, which costs about as much as they do.
-	minValidCount = 32
+	// minValidCount signatures precede a key's table.
+	minValidCount = 16
+	// A table takes as long as 30 signatures, so one per checksPerTable lengthens no step by more than half.
+	checksPerTable = 64
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
@@ -45,6 +47,8 @@ type Verifier struct {
 	unused []entry
 	// validCounts has the keys without a table.
 	validCounts map[block.PublicKey]int
+	// paidCount is the part of checkCount that allows no further table.
+	paidCount uint64
 }
 
 type keyTable struct {
@@ -114,8 +118,7 @@ func (v *Verifier) verifyWithTables(checks []block.SignatureCheck) []bool {
 	return results
 }
 
-// countValidSignatures builds at most one table, which bounds the delay of an event loop's step. It never waits for
-// another goroutine's verification.
+// countValidSignatures builds the tables that are due. It never waits for another goroutine's verification.
 func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results []bool) {
 	if !v.mutex.TryLock() {
 		return
@@ -124,14 +127,15 @@ func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results [
 	if len(v.validCounts) >= maxCandidateCount {
 		clear(v.validCounts)
 	}
-	mayBuild := true
+	checkCount := v.checkCount.Load()
+	v.paidCount = max(v.paidCount, checkCount-min(checkCount, uint64(len(checks))+checksPerTable))
 	for index, isValid := range results {
 		key := checks[index].Key
 		if !isValid || v.tables[key] != nil {
 			continue
 		}
-		if v.validCounts[key]++; v.validCounts[key] >= minValidCount && mayBuild {
-			mayBuild = false
+		if v.validCounts[key]++; v.validCounts[key] >= minValidCount && v.paidCount+checksPerTable <= checkCount {
+			v.paidCount += checksPerTable
 			delete(v.validCounts, key)
 			v.buildTable(key)
 		}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"filippo.io/edwards25519"
+
 	"github.com/salvora/blocklace/block"
 )
 
@@ -87,6 +89,7 @@ func TestOnlyValidSignaturesEarnATableAndOnlyAnIdleTableIsReplaced(t *testing.T)
 	forged.ID.Sequence++
 	expectTables := func(check block.SignatureCheck, count int, expected ...bool) {
 		t.Helper()
+		v.checkCount.Add(checksPerTable)
 		v.Verify(slices.Repeat([]block.SignatureCheck{check}, count))
 		if actual := v.verifyWithTables(checks); !slices.Equal(actual, expected) {
 			t.Fatalf("the tables accept %v, expected %v", actual, expected)
@@ -137,5 +140,13 @@ func BenchmarkVerify(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/signature")
 		})
+	}
+}
+
+func BenchmarkBuildTable(b *testing.B) {
+	checks := signChecks(1, 1)
+	v := newTestVerifier(b, 1, checks)
+	for b.Loop() {
+		v.tables[checks[0].Key].fill(edwards25519.NewGeneratorPoint())
 	}
 }

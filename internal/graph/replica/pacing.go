@@ -94,6 +94,9 @@ func (p *pacing) yieldUnlessBusy() {
 	}
 }
 
+// isSlow reports that the node is short of CPU time, and that its ticks are already late.
+func (p *pacing) isSlow() bool { return p.getDelay() >= p.baseInterval }
+
 func (p *pacing) getInterval() time.Duration {
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
 	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.

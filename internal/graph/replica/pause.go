@@ -25,6 +25,10 @@ func (r *Replica) isLowOnSpace() bool { return r.isPauseRequested.Load() || r.in
 
 // mayIngest reports whether a range is stored. One that is not is fetched after the pause like any other gap.
 func (r *Replica) mayIngest(signed *block.Range) bool {
+	// Packs will repeat what a slow node still finds in its queues.
+	if r.pacing.isSlow() && r.table.IsLiveSuspended() && signed.Creator != r.options.Self.Member {
+		return false
+	}
 	return r.ingester.isExemptFromSpace(signed.Creator) || !r.isIngestPaused()
 }
 

@@ -25,6 +25,7 @@ func (r *Replica) addQuorumLink(opened *connection) {
 func (r *Replica) handleSync() {
 	r.hasChanged = true
 	r.quorum.HandleSync(r.ticker.isContinuous)
+	r.ticker.endSyncWait()
 }
 
 // quorumOutbox implements quorum.Outbox.

@@ -200,6 +200,7 @@ func (r *Replica) createComponents() {
 	r.ticker = ticker{
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
 		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),
+		ownRangeTrigger: eventloop.NewTrigger(loop, 0, r.ticker.tickForOwnRange),
 	}
 	r.createMaintainer()
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}

@@ -104,3 +104,51 @@ func TestSecondCopyCostsNoSignatureButReplacesAForgedFirst(t *testing.T) {
 type closableLink struct{ network.Link }
 
 func (closableLink) Close(error) {}
+
+// startOverloadedReplica returns a node whose every step takes stepDuration, and the count of those steps.
+func startOverloadedReplica(t *testing.T, consortium *testnetwork.Network) (*replica.Replica, *manualLoop, *int) {
+	const stepDuration = 80 * time.Millisecond
+	node, loop, _ := startManualReplica(t, consortium, 0)
+	stepCount := new(0)
+	node.HandleOpen(&scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}, receive: func() []byte {
+		*stepCount++
+		loop.workDuration += stepDuration
+		return nil
+	}})
+	if loop.runFor(20_000); !node.IsOverloaded() {
+		t.Fatalf("the processing delay is %v, expected an overloaded node", node.GetProcessingDelay())
+	}
+	return node, loop, stepCount
+}
+
+func TestQueuedPublicationsShareOneTick(t *testing.T) {
+	consortium := testnetwork.New(1, 2)
+	node, loop, stepCount := startOverloadedReplica(t, consortium)
+	chain, earlierCount := consortium.Members[0].NewChain(), *stepCount
+	for range 10 {
+		node.Publish(chain.Extend(1).Range)
+	}
+	if loop.runFor(14); *stepCount-earlierCount > 2 {
+		t.Errorf("10 publications took %d steps, expected at most 2", *stepCount-earlierCount)
+	}
+}
+
+func TestOverloadedNodeEndsItsFsyncBeforeItsNextStep(t *testing.T) {
+	consortium := testnetwork.New(1, 2)
+	node, loop, stepCount := startOverloadedReplica(t, consortium)
+	chain := consortium.Members[0].NewChain()
+	for _, fsyncDuration := range []time.Duration{60 * time.Millisecond, time.Hour} {
+		loop.jobDelay = fsyncDuration
+		node.Publish(chain.Extend(1).Range)
+		loop.runFor(5)
+		earlierCount := *stepCount
+		node.Publish(chain.Extend(1).Range)
+		if loop.runFor(50); *stepCount > earlierCount {
+			t.Errorf("a step ran during an fsync of %v", fsyncDuration)
+		}
+		if loop.runFor(55); *stepCount == earlierCount {
+			t.Errorf("no step has followed an fsync of %v", fsyncDuration)
+		}
+		loop.runFor(500)
+	}
+}

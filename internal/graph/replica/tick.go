@@ -23,6 +23,8 @@ const (
 	// A node ticks continuously after continuousTickCount ticks in a row have brought ranges, and
 	// until as many have not. Otherwise it sleeps until a frame arrives.
 	continuousTickCount = 4
+	// maxSyncWait exceeds an fsync on a healthy disk and a stall.
+	maxSyncWait = 100 * time.Millisecond
 )
 
 // tickHost does the work that a ticker schedules.
@@ -46,9 +48,14 @@ type ticker struct {
 	pacing   *pacing
 	// trigger starts a tick, and siblingTrigger reads the siblings' frames between ticks.
 	trigger, siblingTrigger *eventloop.Trigger
+	// ownRangeTrigger runs one tick for all the publications that have waited for the loop.
+	ownRangeTrigger *eventloop.Trigger
 
-	number    uint64
-	startedAt time.Time
+	number uint64
+	// idleSince is when the last tick, or a wait for an fsync, ended.
+	startedAt, idleSince time.Time
+	// cancelSyncWait is nil unless a step waits for an fsync.
+	cancelSyncWait func()
 	// lateness is how long after it was due the current tick started.
 	lateness time.Duration
 	// isWaiting is set between the phases.
@@ -82,15 +89,14 @@ func (t *ticker) recordActivity(hasRanges bool, interval time.Duration, now time
 // tickForOwnRange moves the tick to a publication, since every path of a block starts there.
 func (t *ticker) tickForOwnRange() {
 	now := t.loop.Now()
-	if !t.host.isStopped() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
+	if !t.host.isStopped() && t.ingester.hasStagedOwnRange() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
 		t.movedAt = now
 		t.trigger.RunNow()
 	}
 }
 
 func (t *ticker) handleSiblingFrames() {
-	if !t.host.isStopped() {
-		now := t.loop.Now()
+	if now := t.loop.Now(); !t.host.isStopped() && !t.awaitSync(now) {
 		t.host.receiveFromLinks(true, now)
 		switch {
 		case t.findSiblingTickNumber() > t.number:
@@ -98,7 +104,7 @@ func (t *ticker) handleSiblingFrames() {
 			return
 		case t.isWaiting && !t.isSiblingAwaited():
 			t.finishTick(now)
-		case !t.isContinuous && t.ingester.hasStagedOwnRange():
+		case !t.isContinuous:
 			t.tickForOwnRange()
 		}
 	}
@@ -125,13 +131,34 @@ func (t *ticker) isSiblingAwaited() bool {
 	return false
 }
 
+// awaitSync reports that an overloaded node puts its next step off until the running fsync has ended. The blocks of
+// that fsync would otherwise be exposed only after the step, which is long.
+func (t *ticker) awaitSync(now time.Time) bool {
+	remaining := maxSyncWait - now.Sub(t.syncer.startedAt).Abs()
+	if !t.syncer.isSyncing || t.isWaiting || remaining <= 0 || t.pacing.getDelay() < overloadedDelay {
+		return false
+	}
+	if t.cancelSyncWait == nil {
+		t.cancelSyncWait = t.loop.PostAfter(remaining, t.endSyncWait)
+	}
+	return true
+}
+
+func (t *ticker) endSyncWait() {
+	if t.cancelSyncWait != nil {
+		t.cancelSyncWait()
+		t.cancelSyncWait, t.idleSince = nil, t.loop.Now()
+		t.loop.Post(t.trigger.RunNow)
+	}
+}
+
 // measureLateness does not leave that to the trigger under load: after a stall, a sibling's frame may start the tick
 // before the timer does.
 func (t *ticker) measureLateness(now time.Time) {
 	t.lateness = t.trigger.GetLateness()
 	if t.isContinuous {
 		elapsed, interval := max(now.Sub(t.startedAt), 0), t.pacing.getInterval()
-		t.lateness = max(min(elapsed-interval, now.Sub(t.pacing.endedAt)), 0)
+		t.lateness = max(min(elapsed-interval, now.Sub(t.idleSince)), 0)
 		t.table.RecordTick(elapsed, t.pacing.tickInterval)
 	}
 	t.startedAt = now
@@ -142,10 +169,10 @@ func (t *ticker) startTick() {
 	if t.isWaiting {
 		t.finishTick(t.loop.Now())
 	}
-	if t.host.isStopped() {
+	now := t.loop.Now()
+	if t.host.isStopped() || t.awaitSync(now) {
 		return
 	}
-	now := t.loop.Now()
 	t.measureLateness(now)
 	t.links.drainSiblingSockets()
 	t.host.receiveFromLinks(false, now)
@@ -195,17 +222,17 @@ func (t *ticker) finishTick(startedAt time.Time) {
 	now := t.loop.Now()
 	t.pacing.recordTick(t.lateness, t.workDuration+now.Sub(startedAt), t.ingester.takeAdmittedCount(), now)
 	t.trigger.SetInterval(t.pacing.getInterval())
-	t.workDuration = 0
+	t.workDuration, t.idleSince = 0, now
 	t.scheduleNextStep(isBusy)
 }
 
 // runExtraStep reads on between ticks. It neither waits for the siblings nor makes them tick.
 func (t *ticker) runExtraStep() {
 	t.isExtraPosted = false
-	if t.host.isStopped() {
+	now := t.loop.Now()
+	if t.host.isStopped() || t.awaitSync(now) {
 		return
 	}
-	now := t.loop.Now()
 	t.host.receiveFromLinks(false, now)
 	isBusy := t.host.commitAndServe(now)
 	if t.host.isStopped() {
@@ -252,7 +279,7 @@ func (r *Replica) Publish(signed block.Range) {
 		if err := r.ingester.stageRange(nil, &signed, r.options.Loop.Now()); err != nil {
 			r.links.reject(nil, err)
 		}
-		r.ticker.tickForOwnRange()
+		r.ticker.ownRangeTrigger.Fire()
 	})
 }
 

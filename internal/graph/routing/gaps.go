@@ -70,7 +70,9 @@ func (t *Table) Repair(now time.Time) {
 		gap.checkAt = now.Add(gapCheckInterval)
 		t.gaps = append(t.gaps, gap)
 		// The replayPeriod of subscriptions that are suspended again is void.
-		if age := now.Sub(gap.openedAt) - extension; age >= 0 || t.load.isLiveSuspended {
+		if t.load.isLiveSuspended {
+			gap.neighbor.stalledAt = now
+		} else if age := now.Sub(gap.openedAt) - extension; age >= 0 {
 			t.repairGap(&gap, age, now)
 		}
 	}

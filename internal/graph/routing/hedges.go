@@ -74,7 +74,7 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		}
 	}
 	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
-	isCongested := lateBalance > 1 || t.isQueueForming(now) || t.isReadingLate()
+	isCongested := lateBalance > 1 || t.isQueueForming(now) || t.IsReadingLate()
 	hasHedges := false
 	for _, neighbor := range t.neighbors {
 		frames := &neighbor.frames

@@ -26,6 +26,10 @@ const (
 	// entryHandoverDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
 	// entry. Load rises at all three at once, and each would otherwise leave the entry to another.
 	entryHandoverDelay = 300 * time.Millisecond
+	// starvedDelay, in milliseconds, is an own delay that takes several long ticks in a row.
+	starvedDelay = 240
+	// starvationRetention spans several fetches.
+	starvationRetention = 1500 * time.Millisecond
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
 )
@@ -42,6 +46,8 @@ type load struct {
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
 	ownDelay  int
 	isLagging bool
+	// starvedAt is the last sign that the node lacks the CPU time even for merged ranges.
+	starvedAt time.Time
 	stalls    stallMeter
 	// electionPenalty follows getPenalty, but rises only entryHandoverDelay after it did at penaltyRoseAt.
 	electionPenalty int
@@ -129,6 +135,16 @@ func (t *Table) updateElectionPenalty(now time.Time) {
 
 func (t *Table) getLiveGap() uint64 { return ComputeLiveGap(t.load.blocksPerSecond) }
 
+// getToleratedLead returns the live gap, plus what a slow node probably has in its own and its siblings' queues. Merged
+// ranges cost it no more than packs, which would repeat them.
+func (t *Table) getToleratedLead() uint64 {
+	gap := t.getLiveGap()
+	if t.load.isLiveSuspended {
+		return gap
+	}
+	return gap + uint64(float64(gap)*t.getOwnQueueDelay().Seconds()/liveGapPeriod.Seconds())
+}
+
 // measureLoad takes the median rate at which other organizations advertise blocks, if that is due.
 func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 	elapsed := now.Sub(t.load.measuredAt)
@@ -188,7 +204,8 @@ func (t *Table) updateBacklog(now time.Time) {
 		t.updateCongestion(now)
 	}
 	state := &t.load
-	isOverloaded := isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) || state.fetches.IsSiblingReceiving
+	isOverloaded := t.updateStarvation(now) || isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) ||
+		state.fetches.IsSiblingReceiving
 	if isOverloaded || state.hasBacklog {
 		state.backlogSeenAt = now
 	}
@@ -202,9 +219,21 @@ func (t *Table) updateBacklog(now time.Time) {
 	}
 }
 
+// updateStarvation reports that the node takes packs for lack of CPU time. Its delay then falls, so only a short lag
+// shows that it could afford ranges again.
+func (t *Table) updateStarvation(now time.Time) (isStarved bool) {
+	state, shortLead := &t.load, t.getLiveGap()/3
+	isStarved = state.ownDelay > 0 && now.Sub(state.starvedAt).Abs() < starvationRetention
+	isBehind := func(neighbor *Neighbor) bool { return neighbor.Lead() > shortLead }
+	if state.ownDelay >= starvedDelay || isStarved && t.isTrueOfSiblingOrMostPeers(isBehind) {
+		state.starvedAt, isStarved = now, true
+	}
+	return isStarved
+}
+
 // updateLeads updates hasBacklog, and reports whether a sibling or most peers are too far ahead for subscriptions.
 func (t *Table) updateLeads() (isFarBehind bool) {
-	state, gap := &t.load, t.getLiveGap()
+	state, gap := &t.load, t.getToleratedLead()
 	for _, neighbor := range t.neighbors {
 		// A lead grows only with a Progress, which measures it.
 		if neighbor.totalLead > gap/2 {
@@ -274,5 +303,9 @@ func (t *Table) getDeadlineExtension(now time.Time) time.Duration {
 	if now.Sub(t.load.unreadAt).Abs() < unreadRetention || t.isQueueForming(now) {
 		return maxDeadlineExtension
 	}
+	return t.getOwnQueueDelay()
+}
+
+func (t *Table) getOwnQueueDelay() time.Duration {
 	return min(time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond, maxDeadlineExtension)
 }

@@ -213,7 +213,7 @@ func (n *Neighbor) updateLead() {
 	n.totalLead, n.liveLead = n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(route.held, creator.limit), creator.received
 	})
-	if isFarAhead := n.liveLead > n.table.getLiveGap(); isFarAhead != n.isFarAhead {
+	if isFarAhead := n.liveLead > n.table.getToleratedLead(); isFarAhead != n.isFarAhead {
 		n.isFarAhead, n.table.areAllRoutesOutdated = isFarAhead, true
 	}
 }

@@ -76,20 +76,20 @@ func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
 
 // GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.
 func (n *Neighbor) GetBulkDelay() time.Duration {
-	if n.table.isReadingLate() {
+	if n.table.IsReadingLate() {
 		return 0
 	}
 	return n.queue.bulkDelay
 }
 
-// isReadingLate reports that the node reads its links late, so their delays say nothing about the network. The small
+// IsReadingLate reports that the node reads its links late, so their delays say nothing about the network. The small
 // packs that suit a slow link would cost it still more CPU time.
-func (t *Table) isReadingLate() bool { return t.load.ownDelay > 0 }
+func (t *Table) IsReadingLate() bool { return t.load.ownDelay > 0 }
 
 // IsDelayedSibling returns the wire.Clock.IsDelayed that is due to the neighbor.
 func (n *Neighbor) IsDelayedSibling(now time.Time) bool {
 	hasSlowPacks := n.table.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueSampleLifetime
-	return n.isSibling && !n.table.isReadingLate() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
+	return n.isSibling && !n.table.IsReadingLate() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
 }
 
 // IsCongested reports that the node's links have recently been unable to carry its subscriptions.
@@ -100,7 +100,7 @@ func (t *Table) IsCongested(now time.Time) bool {
 // updateCongestion looks for standing queues at this node. One such link says that its other end is slow, and peers
 // can delay their links at will, so it takes a sibling and another neighbor, or most peers.
 func (t *Table) updateCongestion(now time.Time) {
-	if t.isReadingLate() {
+	if t.IsReadingLate() {
 		return
 	}
 	hasQueue, recentCount := false, 0
@@ -141,5 +141,5 @@ func (t *Table) isQueueForming(now time.Time) bool {
 			delayedCount++
 		}
 	}
-	return !t.isReadingLate() && delayedCount >= 2 && t.isTrueOfSiblingOrMostPeers(isDelayed)
+	return !t.IsReadingLate() && delayedCount >= 2 && t.isTrueOfSiblingOrMostPeers(isDelayed)
 }

@@ -3,6 +3,9 @@ package routing
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
@@ -29,6 +32,45 @@ func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
 		if penalty := f.getPenalty(); penalty < step.expectedMin || penalty > step.expectedMax {
 			t.Errorf("a stall of %v in %d ticks gives the penalty %d, expected %d to %d",
 				step.stall, step.period, penalty, step.expectedMin, step.expectedMax)
+		}
+	}
+}
+
+func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 30)
+	runWithDelay := func(delay, duration time.Duration) {
+		for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(100 * time.Millisecond) {
+			f.SetOwnDelay(delay, false)
+			f.SelectParents(f.now)
+		}
+	}
+	const slowDelay = starvedDelay / 4 * time.Millisecond
+	f.advertise("parent", MaxLiveGap/3+1)
+	runWithDelay(slowDelay, time.Second)
+	f.expectSubscriptions("parent")
+	runWithDelay(starvedDelay*time.Millisecond, time.Second)
+	f.expectSubscriptions()
+	runWithDelay(slowDelay, 2*starvationRetention)
+	f.expectSubscriptions()
+	f.SetProgress(1, 10, 10)
+	runWithDelay(slowDelay, 2*starvationRetention)
+	f.expectSubscriptions("parent")
+}
+
+func TestSlowNodeToleratesTheLeadThatItsQueuesExplain(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		f := newFixture(t)
+		others := []block.MemberID{{3}, {4}, {5}}
+		f.AddCreators(others)
+		f.addPeer("parent", 30)
+		f.receive("parent", &wire.Members{IDs: others})
+		f.SetOwnDelay(delay, false)
+		for creator := 2; creator < f.CreatorCount(); creator++ {
+			f.receive("parent", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: creator, Increase: MaxLiveGap * 2 / 5}}})
+		}
+		if f.SelectParents(f.now); f.IsLiveSuspended() != expected {
+			t.Errorf("with a delay of %v, IsLiveSuspended is %t, expected %t", delay, !expected, expected)
 		}
 	}
 }

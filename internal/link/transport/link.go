@@ -66,6 +66,9 @@ func newLink(h *handshake) *link {
 	l.sender.wakeup = make(chan struct{}, 1)
 	l.congestion = newCongestionControl(h.socket)
 	l.keepalive.addSample(h.roundTrip)
+	if l.peer.Member == l.options.Self.Member {
+		l.socket.growReceiveBuffer(siblingBufferBytes)
+	}
 	return l
 }
 

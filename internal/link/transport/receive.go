@@ -16,6 +16,9 @@ const (
 	frameOverheadBytes = 64
 	// pollThresholdBytes wakes the reader of a polled link, so that a transfer of packs does not wait for polls.
 	pollThresholdBytes = 48 << 10
+	// siblingBufferBytes lets a sibling send through a stall of this process. The kernel sizes a buffer for the round
+	// trip, which is far shorter, so two busy nodes would transfer only while both run.
+	siblingBufferBytes = 2 << 20
 )
 
 // receiver is the receiving half of a link. The reader goroutine drains the socket when the kernel reports it as

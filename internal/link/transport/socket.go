@@ -155,6 +155,13 @@ func (s *socket) setReceiveThreshold(byteCount int) {
 	})
 }
 
+// growReceiveBuffer relies on Linux making room for the receive threshold. SO_RCVBUF would end the kernel's own tuning,
+// and is limited to 208 KiB by default.
+func (s *socket) growReceiveBuffer(byteCount int) {
+	s.setReceiveThreshold(byteCount)
+	s.setReceiveThreshold(1)
+}
+
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isBuffering {
 		count, err := s.Conn.Write(data)
