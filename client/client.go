@@ -63,8 +63,8 @@ type Client struct {
 	// hedgeCount counts the calls in progress that were hedged because of a delay.
 	hedgeCount atomic.Int32
 	outage     *outageGate
-	// readerMovedAt is the Unix time, in nanoseconds, at which the reads last left the leader.
-	readerMovedAt atomic.Int64
+	// followerReadAt is the Unix time, in nanoseconds, at which a follower last won a hedged read or got the reads.
+	followerReadAt atomic.Int64
 	// comparedAt is the start of the last comparison of two nodes, or nil.
 	comparedAt atomic.Pointer[time.Time]
 

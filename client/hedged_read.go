@@ -19,7 +19,8 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	// maxConcurrentHedges keeps hedges from multiplying a load that is itself the cause of the delay.
 	maxConcurrentHedges = 64
-	readerMoveInterval  = 250 * time.Millisecond
+	// The leader gets the reads once no follower has won one for maxFollowerSilence, and keeps them for leaderReadDuration.
+	maxFollowerSilence, leaderReadDuration = 250 * time.Millisecond, 2 * time.Second
 	// pageHedgeDelay is added for a full page, and handshakeHedgeDelay while the round trip is unknown.
 	pageHedgeDelay, handshakeHedgeDelay = 50 * time.Millisecond, 100 * time.Millisecond
 )
@@ -42,22 +43,34 @@ func (n *node) getHedgeDelay() time.Duration {
 }
 
 // spareLeaderOfReads moves the reads to a follower that is about as near, since the appends make the leader the busiest
-// node. A leader that wins a hedged read keeps the reads for up to readerMoveInterval.
+// node.
 func (c *Client) spareLeaderOfReads(leaderIndex int, now time.Time) {
-	if int(c.reader.Load()) != leaderIndex ||
-		time.Duration(now.UnixNano()-c.readerMovedAt.Load()).Abs() < readerMoveInterval {
+	if int(c.reader.Load()) != leaderIndex || c.getFollowerSilence(now) < maxFollowerSilence+leaderReadDuration {
 		return
 	}
-	c.readerMovedAt.Store(now.UnixNano())
 	maxDistance := c.nodes[leaderIndex].liveness.getDistance() + minLeaderDistance
 	for step, offset := 0, rand.IntN(clusterSize); step < clusterSize; step++ {
 		index := (offset + step) % clusterSize
 		if follower := c.nodes[index]; index != leaderIndex && !follower.isAvoided(now) && !follower.isOnTrial(now) &&
 			follower.liveness.getDistance() <= maxDistance {
-			c.reader.Store(int32(index))
+			c.recordReadWinner(index, now)
 			return
 		}
 	}
+}
+
+func (c *Client) getFollowerSilence(now time.Time) time.Duration {
+	return time.Duration(now.UnixNano() - c.followerReadAt.Load()).Abs()
+}
+
+// recordReadWinner selects the node for the next read. A follower's short stall does not move the reads to the leader.
+func (c *Client) recordReadWinner(index int, now time.Time) {
+	if c.nodes[index] != c.leader.Load() {
+		c.followerReadAt.Store(now.UnixNano())
+	} else if c.getFollowerSilence(now) < maxFollowerSilence {
+		return
+	}
+	c.reader.Store(int32(index))
 }
 
 // attempt is the outcome of a call to one node.
@@ -116,7 +129,7 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 			openCount--
 			switch {
 			case result.err == nil:
-				c.reader.Store(int32(result.nodeIndex))
+				c.recordReadWinner(result.nodeIndex, time.Now())
 				proto.Reset(response)
 				moveFields(response.ProtoReflect(), result.response.ProtoReflect())
 				return nil
