@@ -12,16 +12,6 @@ import (
 // exemptionTimeout is how long a peer's answer is awaited. A silent peer counts as one that lacks the blocks.
 const exemptionTimeout = time.Second
 
-// countPeersExcept counts the unbarred peers, linked or not, other than excluded.
-func (r *Replica) countPeersExcept(excluded ...block.MemberID) (count int) {
-	for _, peer := range r.ListPeers() {
-		if !slices.Contains(excluded, peer) && !r.IsBarred(peer) {
-			count++
-		}
-	}
-	return count
-}
-
 // exemptionVote counts the answers about one candidate.
 type exemptionVote struct {
 	excluded []block.MemberID
@@ -34,13 +24,13 @@ func (v exemptionVote) isUndecided() bool {
 }
 
 // findExemptBlocks asks the peers by hash, and calls done once, later, with whether a quorum holds each candidate.
-func (r *Replica) findExemptBlocks(candidates []ancestry.Candidate, done func(areExempt []bool)) {
-	_, peers := r.links.partition()
+func (f *targetFetcher) findExemptBlocks(candidates []ancestry.Candidate, done func(areExempt []bool)) {
+	_, peers := f.links.partition()
 	ids, votes := make([]block.ID, len(candidates)), make([]exemptionVote, len(candidates))
 	for index, candidate := range candidates {
 		vote := &votes[index]
 		ids[index], vote.excluded = candidate.ID, []block.MemberID{candidate.ID.Creator, candidate.Sponsor}
-		vote.missingCount = quota.ComputePeerQuorum(r.countPeersExcept(vote.excluded...))
+		vote.missingCount = quota.ComputePeerQuorum(f.peers.countExcept(vote.excluded...))
 		for _, peer := range peers {
 			if !slices.Contains(vote.excluded, peer.link.Peer().Member) {
 				vote.awaitedCount++
@@ -57,14 +47,14 @@ func (r *Replica) findExemptBlocks(candidates []ancestry.Candidate, done func(ar
 		for index, vote := range votes {
 			areExempt[index] = vote.missingCount <= 0
 		}
-		r.post(func() { done(areExempt) })
+		f.post(func() { done(areExempt) })
 	}
 	if !slices.ContainsFunc(votes, exemptionVote.isUndecided) {
 		finish()
 		return
 	}
-	r.options.Loop.PostAfter(exemptionTimeout, finish)
-	r.quorum.AskPeersNow(ids, func(peer block.MemberID, areDurable []bool) {
+	f.loop.PostAfter(exemptionTimeout, finish)
+	f.quorum.AskPeersNow(ids, func(peer block.MemberID, areDurable []bool) {
 		for index := range votes {
 			if vote := &votes[index]; !slices.Contains(vote.excluded, peer) {
 				vote.awaitedCount--

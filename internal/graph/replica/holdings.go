@@ -3,12 +3,10 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
-	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -16,8 +14,7 @@ import (
 type holdings struct {
 	table *routing.Table
 	links *linkSet
-	// countPeersExcept counts the peers that are down too.
-	countPeersExcept func(excluded ...block.MemberID) int
+	peers *peerSet
 	// replicatedOwnSequence only rises, so that a neighbor's restart does not take a report back.
 	replicatedOwnSequence atomic.Uint64
 }
@@ -45,12 +42,12 @@ func (h *holdings) getSequenceAt(count int, creator block.MemberID, isSiblings b
 }
 
 func (h *holdings) GetSequenceAtPeerQuorum(creator block.MemberID) (sequence uint64, hasPeers bool) {
-	peerCount := h.countPeersExcept(creator)
+	peerCount := h.peers.countExcept(creator)
 	return h.getSequenceAt(quota.ComputePeerQuorum(peerCount), creator, false), peerCount > 0
 }
 
 func (h *holdings) GetSequenceAtAnyPeer(creator block.MemberID) uint64 {
-	if h.countPeersExcept() == 0 {
+	if h.peers.countExcept() == 0 {
 		return quota.Unlimited
 	}
 	return h.getSequenceAt(1, creator, false)
@@ -67,14 +64,14 @@ func (h *holdings) HaveMostPeersReported() bool {
 			count++
 		}
 	}
-	return 2*count > h.countPeersExcept()
+	return 2*count > h.peers.countExcept()
 }
 
 // updateReplicatedOwnSequence takes the organization's durable head at this node.
 func (h *holdings) updateReplicatedOwnSequence(head block.ID, sequenceHeldByPeer uint64) {
 	atSiblings := h.getSequenceAt(network.NodeCount-1, head.Creator, true)
 	replicated := min(head.Sequence, atSiblings)
-	if h.countPeersExcept() > 0 {
+	if h.peers.countExcept() > 0 {
 		replicated = min(replicated, sequenceHeldByPeer)
 	}
 	h.replicatedOwnSequence.Store(max(h.replicatedOwnSequence.Load(), replicated))
@@ -97,48 +94,9 @@ func (r *Replica) GetReferenceLimit(member block.MemberID) quota.ReferenceLimit 
 	return limit
 }
 
-// sentBalances describes the last wire.Balances on a link.
-type sentBalances struct {
-	allowanceVersion, ownSequence uint64
-	sentAt                        time.Time
-}
-
-// sendBalances tells a sibling of a debited allowance at once, so that it knows before it takes the blocks. It tells
-// a peer once per link what that peer has used.
-func (r *Replica) sendBalances(recipient *connection, now time.Time) {
-	sent := &recipient.sentBalances
-	if !recipient.neighbor.IsSibling() {
-		if sent.sentAt.IsZero() {
-			sent.sentAt = now
-			if usedBytes := r.quotas.GetReportableBytes(recipient.link.Peer().Member); usedBytes > 0 {
-				recipient.Send(&wire.Balances{OwnUsedBytes: usedBytes})
-			}
-		}
-		return
-	}
-	current := sentBalances{r.quotas.GetAllowanceVersion(), r.quotas.GetChargedOwnSequence(), now}
-	elapsed := now.Sub(sent.sentAt).Abs()
-	isOwnChanged := current.ownSequence > sent.ownSequence || r.quotas.IsNearOwnLimit()
-	// The leader may have no link to a peer, and refills only while it knows that one takes the own blocks.
-	if current.allowanceVersion != sent.allowanceVersion || isOwnChanged && elapsed >= advertiseInterval ||
-		elapsed >= heartbeatInterval && r.quotas.IsOwnAccountInUse() {
-		*sent = current
-		recipient.Send(r.quotas.GetBalances())
-	}
-}
-
-func (r *Replica) handleBalances(sender *connection, balances *wire.Balances) {
-	if !sender.neighbor.IsSibling() {
-		r.quotas.RecordPeerReport(sender.link.Peer().Member, balances.OwnUsedBytes, r.countPeersExcept())
-		return
-	}
-	sender.sentBalances.ownSequence = max(sender.sentBalances.ownSequence, balances.OwnSequence)
-	r.quotas.MergeBalances(balances)
-}
-
 func (r *Replica) openQuotas() (err error) {
 	r.holdings = &holdings{
-		table: r.table, links: r.links, countPeersExcept: r.countPeersExcept,
+		table: r.table, links: r.links, peers: &r.peers,
 	}
 	r.quotas, err = quota.Open(quota.Options{
 		Loop: r.options.Loop, FS: r.options.FS, Directory: r.options.Directory, Self: r.options.Self.Member,

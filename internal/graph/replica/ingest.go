@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -44,8 +45,11 @@ type ingester struct {
 	space    *diskspace.Budget
 	stages   *stagetrace.Recorder
 	// onAppend runs after each group that enters the store.
-	onAppend  func(group []*block.HashedRange, isLive bool)
-	onFailure func(error)
+	onAppend    func(group []*block.HashedRange, isLive bool)
+	onFailure   func(error)
+	isRecovered func() bool
+	// isPauseRequested is safe for concurrent use.
+	isPauseRequested atomic.Bool
 
 	creators []creatorInflow
 	staged   []stagedRange

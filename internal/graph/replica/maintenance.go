@@ -3,6 +3,8 @@ package replica
 import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/maintenance"
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -24,7 +26,7 @@ func (r *Replica) createMaintainer() {
 		ListNeighbors: r.listMaintenanceNeighbors,
 		GetMeshRate:   r.table.GetMeshRate,
 		IsOverloaded:  r.IsOverloaded,
-		IsLowOnSpace:  r.isLowOnSpace,
+		IsLowOnSpace:  r.ingester.isLowOnSpace,
 		// Pending ranges may point into what was restored.
 		OnRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
 		OnFailure:  r.fail,
@@ -41,9 +43,9 @@ func (r *Replica) StartArchiver(log maintenance.CheckpointLog) {
 func (r *Replica) listMaintenanceNeighbors() (siblings, peers []maintenance.Neighbor) {
 	for _, open := range r.links.open {
 		if open.neighbor.IsSibling() {
-			siblings = append(siblings, maintenanceNeighbor{r, open})
+			siblings = append(siblings, maintenanceNeighbor{open, r.table, r.registry})
 		} else {
-			peers = append(peers, maintenanceNeighbor{r, open})
+			peers = append(peers, maintenanceNeighbor{open, r.table, r.registry})
 		}
 	}
 	return siblings, peers
@@ -51,8 +53,9 @@ func (r *Replica) listMaintenanceNeighbors() (siblings, peers []maintenance.Neig
 
 // maintenanceNeighbor implements maintenance.Neighbor.
 type maintenanceNeighbor struct {
-	replica *Replica
 	*connection
+	table    *routing.Table
+	registry *membership.Registry
 }
 
 func (n maintenanceNeighbor) Peer() network.Peer { return n.link.Peer() }
@@ -70,7 +73,7 @@ func (n maintenanceNeighbor) SendNow(message wire.Message) {
 }
 
 func (n maintenanceNeighbor) IsKnownToLack(id block.ID) bool {
-	creator, isKnown := n.replica.table.FindCreator(id.Creator)
+	creator, isKnown := n.table.FindCreator(id.Creator)
 	return isKnown && n.hasReceivedState &&
-		(n.replica.IsBarred(id.Creator) || n.neighbor.Advertised(creator) < id.Sequence)
+		(n.registry.State().IsBarred(id.Creator) || n.neighbor.Advertised(creator) < id.Sequence)
 }

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"slices"
-	"sync/atomic"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/routing"
 )
@@ -21,51 +18,14 @@ type PeerReport struct {
 type ownChainReports struct {
 	self  block.MemberID
 	table *routing.Table
-	peers atomic.Pointer[[]block.MemberID]
-}
-
-// SetPeers sets the peer organizations that the node links to.
-func (r *Replica) SetPeers(peers []block.MemberID) {
-	sorted := slices.SortedFunc(slices.Values(peers), func(a, b block.MemberID) int { return slices.Compare(a[:], b[:]) })
-	r.ownChain.peers.Store(&sorted)
-}
-
-// ListPeers returns the argument of SetPeers in ascending order. The caller must not modify it.
-func (r *Replica) ListPeers() []block.MemberID {
-	if peers := r.ownChain.peers.Load(); peers != nil {
-		return *peers
-	}
-	return nil
-}
-
-// countExpectedPeers returns how many organizations link to this one in a healthy network.
-func (r *Replica) countExpectedPeers() int {
-	if r.IsBarred(r.options.Self.Member) {
-		return 0
-	}
-	return r.countPeersExcept()
 }
 
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
-func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
+func (r *Replica) ListPeerReports() []PeerReport { return r.reporter.status.Load().peerReports }
 
 // GetPendingSequence returns the last block of creator that the node has received, stored or not. It runs on the loop.
 func (r *Replica) GetPendingSequence(creator block.MemberID) uint64 {
 	return r.gate.Tail(creator).Sequence
-}
-
-// hasEarlierPendingRanges reports whether the gate still holds ranges of the recipient's organization from before the
-// link. Progress omits them, so after a restore that organization would sign their sequences again.
-func (r *Replica) hasEarlierPendingRanges(recipient *connection) bool {
-	if recipient.pendingSequence == 0 {
-		return false
-	}
-	creator := recipient.link.Peer().Member
-	committed := r.view.Head(creator).Sequence
-	if committed >= min(recipient.pendingSequence, r.gate.Tail(creator).Sequence) {
-		recipient.pendingSequence = 0
-	}
-	return recipient.pendingSequence > 0
 }
 
 func (o *ownChainReports) collectReports(connections []*connection) (reports []PeerReport) {

@@ -7,10 +7,29 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 // ownRangesPerStep bounds the signatures that one step of AddOwnRanges verifies.
 const ownRangesPerStep = 64
+
+// Publish submits a signed range of the organization's own chain. It leaves for the siblings at once, whatever this
+// node lacks. Here it is verified and gated like any other and may be dropped, so the caller publishes it again if
+// the store's own head does not advance.
+func (r *Replica) Publish(signed block.Range) {
+	r.post(func() {
+		for _, open := range r.links.open {
+			if open.neighbor.IsSibling() && !open.IsFull() {
+				open.Send(&wire.Range{Range: signed})
+			}
+		}
+		r.quotas.RecordPublication(signed.Last())
+		if err := r.ingester.stageRange(nil, &signed, r.options.Loop.Now()); err != nil {
+			r.links.reject(nil, err)
+		}
+		r.ticker.ownRangeTrigger.Fire()
+	})
+}
 
 // AddOwnRanges stores the consecutive own ranges in encodings, although the organization is barred. It stops at the
 // first one that is invalid.

@@ -11,13 +11,13 @@ import (
 // in the organization may have lost its disk, and ordinary sync carries no fork and no block beyond its creator's quota.
 func (r *Replica) FetchTargets(own []block.Range) {
 	r.post(func() {
-		if !r.isIngestPaused() && !r.IsCatchingUp() {
-			r.fetchTargets(own)
+		if !r.ingester.isPaused() && !r.IsCatchingUp() {
+			r.targets.fetchTargets(own)
 		}
 	})
 }
 
-func (r *Replica) fetchTargets(own []block.Range) {
+func (f *targetFetcher) fetchTargets(own []block.Range) {
 	var ranges []*block.HashedRange
 	var targets []block.ID
 	for _, signed := range own {
@@ -32,40 +32,39 @@ func (r *Replica) fetchTargets(own []block.Range) {
 			}
 		}
 	}
-	missing := r.selectMissing(targets, wire.MaxHolderQueryCount)
+	missing := f.selectMissing(targets, wire.MaxHolderQueryCount)
 	if len(missing) == 0 {
 		return
 	}
 	// A peer is fetched from if it holds a block that no earlier answer has offered. The offer of a block's own
 	// creator excludes no other peer, since its ranges get no sponsor.
 	isOffered := make([]bool, len(missing))
-	r.quorum.AskPeersNow(missing, func(peer block.MemberID, areDurable []bool) {
+	f.quorum.AskPeersNow(missing, func(peer block.MemberID, areDurable []bool) {
 		union, hasNewBlock := slices.Clone(isOffered), false
 		for i, isDurable := range areDurable {
 			hasNewBlock = hasNewBlock || isDurable && !isOffered[i]
 			union[i] = union[i] || isDurable && missing[i].Creator != peer
 		}
-		_, peers := r.links.partition()
+		_, peers := f.links.partition()
 		index := slices.IndexFunc(peers, func(open *connection) bool {
 			return !open.isClosed && open.link.Peer().Member == peer
 		})
 		if index < 0 || !hasNewBlock {
 			return
 		}
-		if r.fetcher.FetchPast(peers[index].source, ranges, r.options.Loop.Now()) {
+		if f.fetcher.FetchPast(peers[index].source, ranges, f.loop.Now()) {
 			isOffered = union
 		}
 	})
 }
 
 // selectMissing returns the first limit of ids that the store lacks.
-func (r *Replica) selectMissing(ids []block.ID, limit int) (missing []block.ID) {
-	view := r.view
+func (f *targetFetcher) selectMissing(ids []block.ID, limit int) (missing []block.ID) {
 	for _, id := range ids {
 		if len(missing) == limit {
 			break
 		}
-		if isHeld, err := view.Contains(id); err == nil && !isHeld && !slices.Contains(missing, id) {
+		if isHeld, err := f.view.Contains(id); err == nil && !isHeld && !slices.Contains(missing, id) {
 			missing = append(missing, id)
 		}
 	}

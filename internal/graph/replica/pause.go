@@ -13,24 +13,15 @@ const recordOverheadBytes = 256
 
 // SetIngestPaused makes a recovered node store no more blocks of other members, or ends that. Its links stay open:
 // the own chain still needs the peers' reports, and proofs and roster updates still spread.
-func (r *Replica) SetIngestPaused(isPaused bool) { r.isPauseRequested.Store(isPaused) }
+func (r *Replica) SetIngestPaused(isPaused bool) { r.ingester.isPauseRequested.Store(isPaused) }
 
-// isIngestPaused lets a node recover as far as Options.Space allows, since it gives no negative answer before.
-func (r *Replica) isIngestPaused() bool {
-	return r.isPauseRequested.Load() && r.IsRecovered() || r.ingester.isOutOfSpace()
+// isPaused lets a node recover as far as Options.Space allows, since it gives no negative answer before.
+func (in *ingester) isPaused() bool {
+	return in.isPauseRequested.Load() && in.isRecovered() || in.isOutOfSpace()
 }
 
 // isLowOnSpace reports that storing is paused, or will be after the recovery.
-func (r *Replica) isLowOnSpace() bool { return r.isPauseRequested.Load() || r.ingester.isOutOfSpace() }
-
-// mayIngest reports whether a range is stored. One that is not is fetched after the pause like any other gap.
-func (r *Replica) mayIngest(signed *block.Range) bool {
-	// Packs will repeat what a slow node still finds in its queues.
-	if r.pacing.isSlow() && r.table.IsLiveSuspended() && signed.Creator != r.options.Self.Member {
-		return false
-	}
-	return r.ingester.isExemptFromSpace(signed.Creator) || !r.isIngestPaused()
-}
+func (in *ingester) isLowOnSpace() bool { return in.isPauseRequested.Load() || in.isOutOfSpace() }
 
 // isExemptFromSpace is true for own blocks, which publish the erasures, while the own chain's log bounds them.
 func (in *ingester) isExemptFromSpace(creator block.MemberID) bool {

@@ -38,7 +38,7 @@ func TestReplayToAllPeersSharesOneBudgetInTurns(t *testing.T) {
 	}
 	store := &slowStore{routingStore: routingStore{server.view}}
 	for step := 1; step <= len(peers); step++ {
-		server.peerReplayer.replay(server.links.open, false, store, store.getTime)
+		server.ticker.sender.peerReplayer.replay(server.links.open, false, store, store.getTime)
 		if expected := step * replayTurnRangeCount; store.readCount != expected {
 			t.Fatalf("%d steps have read %d ranges, expected %d", step, store.readCount, expected)
 		}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -94,11 +93,10 @@ type Replica struct {
 	tips        *tipSelector
 	oldPointers *quota.OldPointerPacer
 
-	status           atomic.Pointer[Status]
-	isPauseRequested atomic.Bool
-	ticker           ticker
-	pacing           pacing
-	heldLinks        heldLinks
+	peers     peerSet
+	ticker    ticker
+	pacing    pacing
+	heldLinks heldLinks
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry   *membership.Registry
@@ -115,14 +113,10 @@ type Replica struct {
 	server     *catchup.Server
 	syncer     *syncer
 	maintainer *maintenance.Maintainer
-	ownChain   *ownChainReports
+	targets    *targetFetcher
+	reporter   *statusReporter
 	barred     barredMembers
-	stall      stallState
 	counters   Counters
-
-	targetRequests map[block.MemberID]targetRequests
-
-	peerReplayer, siblingReplayer replayer
 
 	startedAt       time.Time
 	hasFailed       bool
@@ -152,58 +146,19 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.peers.self, r.peers.registry = options.Self.Member, r.registry
 	budget := timebudget.New(timebudget.MessageLimits, options.Self.Member, options.Loop.Now, options.Logger)
 	r.links = newLinkSet(options.Logger, budget)
 	if err := r.openQuotas(); err != nil {
 		return nil, err
 	}
 	r.createComponents()
+	r.createTicker()
+	r.createReporter()
 	r.applyMembership()
-	r.publishStatus(r.startedAt)
+	r.reporter.publishStatus(false, r.startedAt)
 	options.Loop.Post(r.runHeartbeat)
 	return r, nil
-}
-
-func (r *Replica) createComponents() {
-	loop, store, logger, self := r.options.Loop, r.options.Store, r.options.Logger, r.options.Self
-	settings := r.options.Roster.Settings()
-	r.pacing.initialize(&r.options, r.startedAt)
-	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.ticker.startTick)
-	r.tips = newTipSelector(r.options.Random, r.startedAt)
-	r.oldPointers = quota.NewOldPointerPacer(self.Member, store.Committed(), r.startedAt)
-	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
-	r.barred.view = r.view
-	r.forks = &forkDetector{view: r.view, gate: r.gate, registry: r.registry, logger: logger}
-	r.ingester = &ingester{
-		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
-		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
-		space: r.options.Space, stages: r.options.Stages, yield: r.pacing.yieldUnlessBusy,
-		onAppend: r.handleAppend, onFailure: r.fail,
-	}
-	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)
-	packs := &packReceiver{
-		ingester: r.ingester, registry: r.registry, gate: r.gate, forks: r.forks, barred: &r.barred, server: r.server,
-		isStopped: r.isStopped,
-		onCommit: func() {
-			r.syncer.start()
-			r.trigger.Fire()
-		},
-	}
-	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
-		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
-		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
-	})
-	r.createQuorum()
-	r.syncer = &syncer{
-		loop: loop, store: store, stages: r.options.Stages, onSync: r.handleSync, onFailure: r.fail,
-	}
-	r.ticker = ticker{
-		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
-		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),
-		ownRangeTrigger: eventloop.NewTrigger(loop, 0, r.ticker.tickForOwnRange),
-	}
-	r.createMaintainer()
-	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }
 
 func (r *Replica) handleAppend(group []*block.HashedRange, isLive bool) {
@@ -248,6 +203,15 @@ func (r *Replica) openLink(link network.Link) {
 	r.addQuorumLink(opened)
 	r.links.add(opened)
 	r.links.closeBarred(r.registry.State())
+}
+
+// HandleReadable implements network.Handler.
+func (r *Replica) HandleReadable(link network.Link) {
+	if link.Peer().Member == r.options.Self.Member {
+		r.ticker.siblingTrigger.Fire()
+	} else {
+		r.trigger.Fire()
+	}
 }
 
 // HandleClose implements network.Handler.

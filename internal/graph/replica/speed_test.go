@@ -65,7 +65,7 @@ func TestBusyMemberGetsNoMoreFramesFromAFastPeer(t *testing.T) {
 		t.Errorf("the fast member got %d frames in a second and the busy one %d, expected about 200 and 50",
 			fastCount, busyCount)
 	}
-	if hedgeCount := m.getNode(2, 0).collectCounters().Hedges; hedgeCount > 0 {
+	if hedgeCount := m.getNode(2, 0).reporter.collectCounters().Hedges; hedgeCount > 0 {
 		t.Errorf("the busy member hedged %d subscriptions", hedgeCount)
 	}
 	m.expectConvergence(200 * time.Millisecond)

@@ -5,12 +5,35 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/catchup"
+	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/quorum"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // An honest member needs a request for each of its nodes' heads. An importer's chain would advance by one range per
 // round trip, and keep packs from being fetched meanwhile.
 const maxTargetRequestCount, targetRequestPeriod = network.NodeCount, 5 * time.Second
+
+// targetFetcher asks by hash for the blocks that no subscription delivers.
+type targetFetcher struct {
+	loop     eventloop.Loop
+	view     blockstore.View
+	links    *linkSet
+	peers    *peerSet
+	table    *routing.Table
+	quorum   *quorum.Tracker
+	gate     *causal.Gate
+	ingester *ingester
+	fetcher  *catchup.Fetcher
+	// post is Replica.post.
+	post func(callback func())
+
+	requests map[block.MemberID]targetRequests
+}
 
 // targetRequests counts the requests by hash for one creator's pending ranges since startedAt.
 type targetRequests struct {
@@ -21,38 +44,42 @@ type targetRequests struct {
 
 // requestSponsoredTargets asks once for each barred or deferred block that a pending range lacks, at a neighbor that
 // holds the range. If that fails, or the creator needs too many requests, a fetch of packs follows.
-func (r *Replica) requestSponsoredTargets(now time.Time) {
-	if r.isIngestPaused() {
+func (f *targetFetcher) requestSponsoredTargets(now time.Time) {
+	if f.ingester.isPaused() {
 		return
 	}
-	for creator, missing := range r.gate.Missing() {
-		if !r.ingester.needsSponsor(missing) {
+	for creator, missing := range f.gate.Missing() {
+		if !f.ingester.needsSponsor(missing) {
 			continue
 		}
-		requests := r.targetRequests[creator]
+		requests := f.requests[creator]
 		if now.Sub(requests.startedAt).Abs() > targetRequestPeriod {
 			requests.startedAt, requests.count = now, 0
 		}
 		if requests.last == missing || requests.count == maxTargetRequestCount {
 			continue
 		}
-		entry := r.gate.FindPending(creator, r.view.Head(creator).Sequence+1)
-		if entry != nil && r.fetchPastFromHolder(entry.Range, missing, now) {
-			r.targetRequests[creator] = targetRequests{missing, requests.startedAt, requests.count + 1}
+		entry := f.gate.FindPending(creator, f.view.Head(creator).Sequence+1)
+		if entry != nil && f.fetchPastFromHolder(entry.Range, missing, now) {
+			f.requests[creator] = targetRequests{missing, requests.startedAt, requests.count + 1}
 		}
 	}
 }
 
 // fetchPastFromHolder skips the creator of missing, whose own forks get no sponsor.
-func (r *Replica) fetchPastFromHolder(signed *block.HashedRange, missing block.ID, now time.Time) (isStarted bool) {
-	index, _ := r.table.FindCreator(signed.Creator)
-	siblings, peers := r.links.partition()
+func (f *targetFetcher) fetchPastFromHolder(
+	signed *block.HashedRange,
+	missing block.ID,
+	now time.Time,
+) (isStarted bool) {
+	index, _ := f.table.FindCreator(signed.Creator)
+	siblings, peers := f.links.partition()
 	return slices.ContainsFunc(append(siblings, peers...), func(open *connection) bool {
 		if open.link.Peer().Member == missing.Creator && !open.neighbor.IsSibling() {
 			return false
 		}
 		isCreator := open.link.Peer().Member == signed.Creator && !open.neighbor.IsSibling()
 		return (isCreator || open.neighbor.Advertised(index) >= signed.Last()) && !open.isClosed &&
-			r.fetcher.FetchPast(open.source, []*block.HashedRange{signed}, now)
+			f.fetcher.FetchPast(open.source, []*block.HashedRange{signed}, now)
 	})
 }

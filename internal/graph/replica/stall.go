@@ -40,19 +40,19 @@ type stallState struct {
 }
 
 // updateStall logs the start of a stall, each change of its cause, and its end.
-func (r *Replica) updateStall(now time.Time) {
-	state := &r.stall
+func (s *statusReporter) updateStall(now time.Time) {
+	state := &s.stall
 	var exposedCount, committedCount uint64
-	for creator, head := range r.quorum.GetDurableSequences() {
-		if r.table.CreatorID(creator) != r.options.Self.Member {
+	for creator, head := range s.quorum.GetDurableSequences() {
+		if s.table.CreatorID(creator) != s.ingester.self.Member {
 			exposedCount += head
-			committedCount += r.table.Committed(creator)
+			committedCount += s.table.Committed(creator)
 		}
 	}
 	hasUnsynced := committedCount > exposedCount
-	if exposedCount != state.exposedCount || state.advancedAt.IsZero() || !hasUnsynced && !r.table.IsBehind() {
+	if exposedCount != state.exposedCount || state.advancedAt.IsZero() || !hasUnsynced && !s.table.IsBehind() {
 		if state.current.Cause != "" {
-			r.options.Logger.Info("the node advances again", "stall_duration", now.Sub(state.advancedAt))
+			s.logger.Info("the node advances again", "stall_duration", now.Sub(state.advancedAt))
 		}
 		*state = stallState{exposedCount: exposedCount, advancedAt: now}
 		return
@@ -60,24 +60,24 @@ func (r *Replica) updateStall(now time.Time) {
 	if now.Sub(state.advancedAt) < stallDelay {
 		return
 	}
-	cause, reason := r.explainStall(committedCount - min(exposedCount, committedCount))
+	cause, reason := s.explainStall(committedCount - min(exposedCount, committedCount))
 	if state.current.Cause == "" {
-		r.counters.Stalls++
+		s.counters.Stalls++
 	}
 	if cause != state.current.Cause {
-		r.options.Logger.Warn("the node has stopped advancing", "cause", cause, "reason", reason)
+		s.logger.Warn("the node has stopped advancing", "cause", cause, "reason", reason)
 	}
 	state.current = Stall{Since: state.advancedAt, Cause: cause, Reason: reason}
 }
 
-func (r *Replica) explainStall(unsyncedCount uint64) (cause StallCause, reason string) {
-	source, isFetching := r.fetcher.FindActiveSource()
-	sibling, isSiblingFetching := r.fetcher.FindFetchingSibling()
-	missing, isWaiting := r.gate.FindOldestMissing()
+func (s *statusReporter) explainStall(unsyncedCount uint64) (cause StallCause, reason string) {
+	source, isFetching := s.fetcher.FindActiveSource()
+	sibling, isSiblingFetching := s.fetcher.FindFetchingSibling()
+	missing, isWaiting := s.gate.FindOldestMissing()
 	switch {
-	case unsyncedCount > 0 || r.options.Store.UnsyncedBytes() >= catchup.MaxUnsyncedBytes:
+	case unsyncedCount > 0 || s.store.UnsyncedBytes() >= catchup.MaxUnsyncedBytes:
 		return StallFsync, fmt.Sprintf("%d blocks wait for the disk's fsync", unsyncedCount)
-	case r.isIngestPaused():
+	case s.ingester.isPaused():
 		return StallIngestPaused, "storing is paused for lack of disk space"
 	case isFetching:
 		return StallFetch, fmt.Sprintf("the fetch from %s has delivered no new block", source)

@@ -51,7 +51,7 @@ func (r *Replica) applyMembership() {
 	r.table.AddCreators(ids)
 
 	r.barred.members, r.barred.isDigestCurrent = nil, false
-	r.targetRequests = map[block.MemberID]targetRequests{}
+	r.targets.requests = map[block.MemberID]targetRequests{}
 	var eligible []block.MemberID
 	for _, member := range members {
 		if state.IsBarred(member.ID) {

@@ -1,14 +1,20 @@
 package replica
 
 import (
+	"log/slog"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/maintenance"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -106,41 +112,64 @@ type Status struct {
 	peerReports    []PeerReport
 }
 
-// Status returns the latest snapshot. The caller must not modify its slices.
-func (r *Replica) Status() Status { return *r.status.Load() }
+// statusReporter takes the snapshots of Status.
+type statusReporter struct {
+	logger     *slog.Logger
+	store      *blockstore.Store
+	links      *linkSet
+	table      *routing.Table
+	quotas     *quota.Ledger
+	quorum     *quorum.Tracker
+	gate       *causal.Gate
+	ingester   *ingester
+	fetcher    *catchup.Fetcher
+	syncer     *syncer
+	maintainer *maintenance.Maintainer
+	tips       *tipSelector
+	ownChain   *ownChainReports
+	counters   *Counters
+	startedAt  time.Time
 
-func (r *Replica) publishStatus(now time.Time) {
+	stall stallState
+	// status is safe for concurrent use.
+	status atomic.Pointer[Status]
+}
+
+// Status returns the latest snapshot. The caller must not modify its slices.
+func (r *Replica) Status() Status { return *r.reporter.status.Load() }
+
+func (s *statusReporter) publishStatus(isBusy bool, now time.Time) {
 	status := &Status{
-		Archive:           r.maintainer.GetArchiveStatus(),
-		ClosedLinks:       maps.Clone(r.links.closedAt),
-		StartedAt:         r.startedAt,
-		PeersLostAt:       r.quorum.GetPeersLostAt(),
-		Stall:             r.stall.current,
-		PendingBytes:      r.gate.PendingBytes(),
-		LongestWait:       r.gate.FindLongestWait(),
-		DamagedRangeCount: len(r.options.Store.Damage()),
-		WithheldHeadCount: r.tips.countWithheldHeads(),
-		WaitingFor:        r.quorum.DescribeWait(),
-		Counters:          r.collectCounters(),
+		Archive:           s.maintainer.GetArchiveStatus(),
+		ClosedLinks:       maps.Clone(s.links.closedAt),
+		StartedAt:         s.startedAt,
+		PeersLostAt:       s.quorum.GetPeersLostAt(),
+		Stall:             s.stall.current,
+		PendingBytes:      s.gate.PendingBytes(),
+		LongestWait:       s.gate.FindLongestWait(),
+		DamagedRangeCount: len(s.store.Damage()),
+		WithheldHeadCount: s.tips.countWithheldHeads(),
+		WaitingFor:        s.quorum.DescribeWait(),
+		Counters:          s.collectCounters(),
 		takenAt:           now,
-		peerReports:       r.ownChain.collectReports(r.links.open),
+		peerReports:       s.ownChain.collectReports(s.links.open),
 	}
-	if creator, isFound := r.gate.FindArchiveBacklog(); isFound && status.Archive.Problem == "" {
+	if creator, isFound := s.gate.FindArchiveBacklog(); isFound && status.Archive.Problem == "" {
 		status.Archive.Problem = "member " + creator.String() + " references archived blocks faster than they are read"
 	}
-	previous := r.status.Load()
+	previous := s.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.
 	const intervalPerCreator = 250 * time.Microsecond
-	interval := min(time.Duration(r.table.CreatorCount())*intervalPerCreator, heartbeatInterval)
-	if r.ticker.isContinuous {
+	interval := min(time.Duration(s.table.CreatorCount())*intervalPerCreator, heartbeatInterval)
+	if isBusy {
 		interval = heartbeatInterval
 	}
 	if previous != nil && now.Sub(previous.detailsTakenAt).Abs() < interval {
 		status.Links, status.Creators, status.detailsTakenAt = previous.Links, previous.Creators, previous.detailsTakenAt
 		status.Quotas, status.ReceivedBlocksByCreator = previous.Quotas, previous.ReceivedBlocksByCreator
 	} else {
-		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(now), now
-		status.Quotas = r.quotas.ListUsage()
+		status.Links, status.Creators, status.detailsTakenAt = s.describeLinks(), s.describeCreators(now), now
+		status.Quotas = s.quotas.ListUsage()
 		for _, creator := range status.Creators {
 			status.ReceivedBlocksByCreator = append(
 				status.ReceivedBlocksByCreator,
@@ -148,25 +177,25 @@ func (r *Replica) publishStatus(now time.Time) {
 			)
 		}
 	}
-	status.CatchUp = r.describeCatchUp(status, previous)
-	r.status.Store(status)
+	status.CatchUp = s.describeCatchUp(status, previous)
+	s.status.Store(status)
 }
 
-func (r *Replica) collectCounters() Counters {
-	counters := r.counters
-	counters.GateChecks = r.gate.CountChecks()
-	counters.Repairs = r.table.RepairCount
-	counters.Hedges, counters.Failovers = r.table.HedgeCount, r.table.FailoverCount
-	counters.Fetches = r.fetcher.FetchCount
-	counters.InvalidFrames = r.links.violationCount
-	counters.RestoredRanges = r.maintainer.GetRestoredCount()
-	counters.Syncs = r.syncer.syncCount
+func (s *statusReporter) collectCounters() Counters {
+	counters := *s.counters
+	counters.GateChecks = s.gate.CountChecks()
+	counters.Repairs = s.table.RepairCount
+	counters.Hedges, counters.Failovers = s.table.HedgeCount, s.table.FailoverCount
+	counters.Fetches = s.fetcher.FetchCount
+	counters.InvalidFrames = s.links.violationCount
+	counters.RestoredRanges = s.maintainer.GetRestoredCount()
+	counters.Syncs = s.syncer.syncCount
 	return counters
 }
 
-func (r *Replica) describeLinks() []LinkStatus {
-	links := make([]LinkStatus, len(r.links.open))
-	for index, open := range r.links.open {
+func (s *statusReporter) describeLinks() []LinkStatus {
+	links := make([]LinkStatus, len(s.links.open))
+	for index, open := range s.links.open {
 		subscriptionCount := open.neighbor.CountSubscriptions()
 		links[index] = LinkStatus{
 			Peer:              open.link.Peer(),
@@ -180,8 +209,8 @@ func (r *Replica) describeLinks() []LinkStatus {
 	return links
 }
 
-func (r *Replica) describeCatchUp(current, previous *Status) (catchUp CatchUpStatus) {
-	catchUp.Source, catchUp.Active = r.fetcher.FindActiveSource()
+func (s *statusReporter) describeCatchUp(current, previous *Status) (catchUp CatchUpStatus) {
+	catchUp.Source, catchUp.Active = s.fetcher.FindActiveSource()
 	if previous != nil && current.takenAt.After(previous.takenAt) {
 		const smoothing = 0.1
 		blockCount := current.Counters.CommittedBlocks - previous.Counters.CommittedBlocks
@@ -196,13 +225,13 @@ func (r *Replica) describeCatchUp(current, previous *Status) (catchUp CatchUpSta
 	return catchUp
 }
 
-func (r *Replica) describeCreators(now time.Time) []CreatorStatus {
-	creators := make([]CreatorStatus, r.table.CreatorCount())
+func (s *statusReporter) describeCreators(now time.Time) []CreatorStatus {
+	creators := make([]CreatorStatus, s.table.CreatorCount())
 	for index := range creators {
 		creator := &creators[index]
-		creator.ID = r.table.CreatorID(index)
-		creator.ReceivedBlocks = r.ingester.getInflow(index).receivedCount
-		creator.AdvertisedSequence, creator.UnreachableSince = r.table.SampleRoutes(index, now)
+		creator.ID = s.table.CreatorID(index)
+		creator.ReceivedBlocks = s.ingester.getInflow(index).receivedCount
+		creator.AdvertisedSequence, creator.UnreachableSince = s.table.SampleRoutes(index, now)
 	}
 	return creators
 }

@@ -3,11 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/routing"
-	"github.com/salvora/blocklace/internal/graph/wire"
-	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // The three nodes of an organization tick together, in two phases:
@@ -29,12 +26,17 @@ const (
 
 // tickHost does the work that a ticker schedules.
 type tickHost interface {
-	receiveFromLinks(isSiblingsOnly bool, now time.Time)
-	sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bool)
 	maintainRoutes(now time.Time)
 	commitAndServe(now time.Time) (isBusy bool)
 	needsMaintenance() bool
 	isStopped() bool
+}
+
+// tickState is what a tick's frames say about it.
+type tickState struct {
+	number uint64
+	// isContinuous means that the next tick follows whether or not a frame arrives.
+	isContinuous bool
 }
 
 // ticker decides when the phases of a tick run.
@@ -43,6 +45,8 @@ type ticker struct {
 	loop     eventloop.Loop
 	links    *linkSet
 	table    *routing.Table
+	receiver *receiver
+	sender   *sender
 	ingester *ingester
 	syncer   *syncer
 	pacing   *pacing
@@ -51,7 +55,7 @@ type ticker struct {
 	// ownRangeTrigger runs one tick for all the publications that have waited for the loop.
 	ownRangeTrigger *eventloop.Trigger
 
-	number uint64
+	tickState
 	// idleSince is when the last tick, or a wait for an fsync, ended.
 	startedAt, idleSince time.Time
 	// cancelSyncWait is nil unless a step waits for an fsync.
@@ -59,15 +63,13 @@ type ticker struct {
 	// lateness is how long after it was due the current tick started.
 	lateness time.Duration
 	// isWaiting is set between the phases.
-	isWaiting    bool
-	isContinuous bool
+	isWaiting bool
 	// streak counts the recent ticks with ranges; the last was at rangesAt.
 	streak   int
 	rangesAt time.Time
 	movedAt  time.Time // when a publication last moved the tick
 	// workDuration is the time spent in the current tick, without the wait.
 	workDuration time.Duration
-	hasUnread    bool // a link's budget ran out before its queue
 	// isExtraPosted means that an extra step, outside the organization's ticks, will read on.
 	isExtraPosted   bool
 	isPollScheduled bool
@@ -97,7 +99,7 @@ func (t *ticker) tickForOwnRange() {
 
 func (t *ticker) handleSiblingFrames() {
 	if now := t.loop.Now(); !t.host.isStopped() && !t.awaitSync(now) {
-		t.host.receiveFromLinks(true, now)
+		t.receiver.receiveFromLinks(true, t.isContinuous, now)
 		switch {
 		case t.findSiblingTickNumber() > t.number:
 			t.trigger.RunNow()
@@ -175,16 +177,16 @@ func (t *ticker) startTick() {
 	}
 	t.measureLateness(now)
 	t.links.drainSiblingSockets()
-	t.host.receiveFromLinks(false, now)
+	t.receiver.receiveFromLinks(false, t.isContinuous, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
-	t.table.HedgeLateNeighbors(t.lateness > t.pacing.getInterval() || t.hasUnread, now)
+	t.table.HedgeLateNeighbors(t.lateness > t.pacing.getInterval() || t.receiver.hasUnread, now)
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
 	if t.isContinuous {
-		t.host.sendToLinks(true, true, now)
+		t.sender.sendToLinks(true, &t.tickState, now)
 	}
-	if !t.isContinuous || t.hasUnread || !t.isSiblingAwaited() {
+	if !t.isContinuous || t.receiver.hasUnread || !t.isSiblingAwaited() {
 		t.finishTick(now)
 		return
 	}
@@ -194,7 +196,7 @@ func (t *ticker) startTick() {
 		if t.isWaiting && t.number == number && !t.host.isStopped() {
 			now := t.loop.Now()
 			t.links.drainSiblingSockets()
-			t.host.receiveFromLinks(true, now)
+			t.receiver.receiveFromLinks(true, t.isContinuous, now)
 			t.finishTick(now)
 		}
 	})
@@ -206,15 +208,15 @@ func (t *ticker) finishTick(startedAt time.Time) {
 	if t.isContinuous {
 		// The peers need not wait for the store. What the commit adds for them goes with the next tick.
 		t.ingester.admitStaged(startedAt)
-		t.host.sendToLinks(false, true, startedAt)
+		t.sender.sendToLinks(false, &t.tickState, startedAt)
 	}
 	isBusy := t.host.commitAndServe(startedAt)
 	if t.host.isStopped() {
 		return
 	}
 	if !t.isContinuous {
-		isBusy = t.host.sendToLinks(true, true, startedAt) || isBusy
-		isBusy = t.host.sendToLinks(false, true, startedAt) || isBusy
+		isBusy = t.sender.sendToLinks(true, &t.tickState, startedAt) || isBusy
+		isBusy = t.sender.sendToLinks(false, &t.tickState, startedAt) || isBusy
 	}
 	if !t.isContinuous || !t.pacing.mayDefer(t.syncer.startedAt, t.syncer.getInterval(), startedAt) {
 		t.syncer.start()
@@ -233,24 +235,24 @@ func (t *ticker) runExtraStep() {
 	if t.host.isStopped() || t.awaitSync(now) {
 		return
 	}
-	t.host.receiveFromLinks(false, now)
+	t.receiver.receiveFromLinks(false, t.isContinuous, now)
 	isBusy := t.host.commitAndServe(now)
 	if t.host.isStopped() {
 		return
 	}
-	t.host.sendToLinks(true, false, now)
-	t.host.sendToLinks(false, false, now)
+	t.sender.sendToLinks(true, nil, now)
+	t.sender.sendToLinks(false, nil, now)
 	t.syncer.start()
 	t.scheduleNextStep(isBusy)
 }
 
 func (t *ticker) scheduleNextStep(isBusy bool) {
-	if t.hasUnread && !t.isExtraPosted {
+	if t.receiver.hasUnread && !t.isExtraPosted {
 		t.isExtraPosted = true
 		t.loop.Post(t.runExtraStep)
 	}
 	switch {
-	case t.isContinuous || t.hasUnread:
+	case t.isContinuous || t.receiver.hasUnread:
 		t.trigger.Fire()
 	case (isBusy || t.host.needsMaintenance() || t.table.HasDeadlines()) && !t.isPollScheduled:
 		t.isPollScheduled = true
@@ -259,66 +261,5 @@ func (t *ticker) scheduleNextStep(isBusy bool) {
 			t.trigger.Fire()
 		})
 	}
-	t.hasUnread = false
-}
-
-func (r *Replica) needsMaintenance() bool { return r.hasChanged }
-func (r *Replica) isStopped() bool        { return r.hasFailed }
-
-// Publish submits a signed range of the organization's own chain. It leaves for the siblings at once, whatever this
-// node lacks. Here it is verified and gated like any other and may be dropped, so the caller publishes it again if
-// the store's own head does not advance.
-func (r *Replica) Publish(signed block.Range) {
-	r.post(func() {
-		for _, open := range r.links.open {
-			if open.neighbor.IsSibling() && !open.IsFull() {
-				open.Send(&wire.Range{Range: signed})
-			}
-		}
-		r.quotas.RecordPublication(signed.Last())
-		if err := r.ingester.stageRange(nil, &signed, r.options.Loop.Now()); err != nil {
-			r.links.reject(nil, err)
-		}
-		r.ticker.ownRangeTrigger.Fire()
-	})
-}
-
-// HandleReadable implements network.Handler.
-func (r *Replica) HandleReadable(link network.Link) {
-	if link.Peer().Member == r.options.Self.Member {
-		r.ticker.siblingTrigger.Fire()
-	} else {
-		r.trigger.Fire()
-	}
-}
-
-// skipsTick reports that a neighbor ticks more slowly, and takes this tick's messages with a later one's.
-func (r *Replica) skipsTick(recipient *connection, now time.Time) bool {
-	if r.ticker.isContinuous && !recipient.isNearbySibling() &&
-		r.pacing.mayDefer(recipient.pace.tickedAt, r.pacing.getLinkInterval(recipient), now) {
-		return true
-	}
-	recipient.pace.tickedAt = now
-	return false
-}
-
-// sendTick ends a tick's frame. It tells the neighbor when to expect the next, so that it notices a stall.
-func (r *Replica) sendTick(recipient *connection) {
-	neighbor := recipient.neighbor
-	isDue := r.ticker.isContinuous && (neighbor.IsSibling() || neighbor.IsSubscriber())
-	if !isDue && !recipient.expectsTick {
-		return
-	}
-	var tick wire.Tick
-	if isDue {
-		interval := max(r.pacing.getInterval(), r.pacing.getLinkInterval(recipient))
-		tick.NextMilliseconds = uint64(min(interval.Milliseconds()+1, wire.MaxTickMilliseconds))
-	}
-	if neighbor.IsSibling() {
-		tick.Number = r.ticker.number
-	} else if isDue {
-		recipient.Send(&wire.Clock{Milliseconds: r.server.GetClock()})
-	}
-	recipient.expectsTick = isDue
-	recipient.Send(&tick)
+	t.receiver.hasUnread = false
 }

@@ -85,7 +85,7 @@ func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
 	paused.loop.SetPaused(true)
 	m.runLoad(200*time.Millisecond, listIndexes(organizationCount)...)
 	m.expectExposed(100*time.Millisecond, []*node{sibling}, m.listHeads()...)
-	if counters := sibling.collectCounters(); counters.Hedges == 0 || counters.Repairs > 0 {
+	if counters := sibling.reporter.collectCounters(); counters.Hedges == 0 || counters.Repairs > 0 {
 		t.Errorf("the sibling's counters are %+v, expected a hedge and no repair", counters)
 	}
 	paused.loop.SetPaused(false)
@@ -109,12 +109,12 @@ func TestStallWithinAStepLeavesNoFalseQueueOnTheLinks(t *testing.T) {
 	for _, open := range stalled.links.open {
 		sender := m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.peer == open.link.Peer() })]
 		clock := &wire.Clock{Milliseconds: sender.server.GetClock() - uint64(open.link.RoundTrip().Milliseconds()/2)}
-		if err := stalled.handleMessage(open, clock, m.Now().Add(-300*time.Millisecond)); err != nil {
+		if err := stalled.ticker.receiver.handleMessage(open, clock, m.Now().Add(-300*time.Millisecond)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	m.runLoad(time.Second, listIndexes(organizationCount)...)
-	if hedgeCount := stalled.collectCounters().Hedges; hedgeCount > 0 || stalled.table.HasQueues(m.Now()) {
+	if hedgeCount := stalled.reporter.collectCounters().Hedges; hedgeCount > 0 || stalled.table.HasQueues(m.Now()) {
 		t.Errorf("the node has opened %d hedges, and HasQueues is %t", hedgeCount, stalled.table.HasQueues(m.Now()))
 	}
 }
