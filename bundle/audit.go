@@ -80,6 +80,11 @@ type AuditReport struct {
 // VerifyAudit checks that the bundles of directory are continuous and span the period of its
 // manifest. It holds one bundle in memory at a time.
 func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) {
+	return VerifyAuditRequired(directory, trusted, Requirement{})
+}
+
+// VerifyAuditRequired is VerifyAudit that also notes each record of the period which lacks a required part.
+func VerifyAuditRequired(directory fs.FS, trusted *roster.Roster, required Requirement) (*AuditReport, error) {
 	data, err := fs.ReadFile(directory, ManifestName)
 	if err != nil {
 		return nil, err
@@ -102,7 +107,7 @@ func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) 
 		return nil, fmt.Errorf("%s exists, but bundle_count is %d", surplusName, manifest.BundleCount)
 	}
 	var last *block.ID
-	notes := newChainNotes()
+	notes := newChainNotes(required)
 	for number := 1; number <= manifest.BundleCount; number++ {
 		var blocks []IntervalBlock
 		interval, verified, err := verifyIntervalFile(directory, GetBundleName(number), trusted)

@@ -34,9 +34,10 @@ func (r *DecisionReport) HasRevokedCommitSigner() bool {
 	})
 }
 
+// selectCodes always selects NoteWithheld.
 func selectCodes(notes []Note, isSelected map[NoteCode]bool) (codes []NoteCode) {
 	for _, note := range notes {
-		if isSelected[note.Code] {
+		if isSelected[note.Code] || note.Code == NoteWithheld {
 			codes = append(codes, note.Code)
 		}
 	}

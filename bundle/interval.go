@@ -33,13 +33,17 @@ func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
 type chainNotes struct {
 	noteSet
 	isAnswered map[block.ID]bool
+	required   Requirement
 }
 
-func newChainNotes() chainNotes { return chainNotes{noteSet{}, map[block.ID]bool{}} }
+func newChainNotes(required Requirement) chainNotes {
+	return chainNotes{noteSet{}, map[block.ID]bool{}, required}
+}
 
 func (n chainNotes) checkBlock(e *evidence, entry *IntervalBlock) {
 	n.checkRecord(&entry.Block)
 	attested := e.blocks[entry.ID]
+	n.addIf(n.required.isWithheld(&entry.Block, attested.header), NoteWithheld, entry.ID)
 	unreadableCount := 0
 	for _, tag := range attested.header.Tags {
 		isMetadataDigest := attested.disclosure != nil && block.Hash(tag) == attested.disclosure.Digests[block.PartMetadata]

@@ -44,6 +44,7 @@ const (
 	NoteRepeatedVerdict  NoteCode = "repeated_verdict"
 	NoteTermsUnopened    NoteCode = "terms_unopened"
 	NoteUnreadableTag    NoteCode = "unreadable_tag"
+	NoteWithheld         NoteCode = "withheld"
 )
 
 var noteDescriptions = map[NoteCode]string{
@@ -67,6 +68,7 @@ var noteDescriptions = map[NoteCode]string{
 	NoteRepeatedVerdict:  "a further verdict of one member on one proposal",
 	NoteTermsUnopened:    "terms not opened, so the verdicts are unreadable",
 	NoteUnreadableTag:    "unreadable tag, which may be a verdict or an erasure",
+	NoteWithheld:         "WITHHELD: a required part is neither opened nor proved to be erased or of another kind",
 }
 
 // Describe returns the meaning of the code in English.

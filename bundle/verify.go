@@ -13,12 +13,25 @@ import (
 // and returns what it proves. trusted is the genesis roster, with any
 // amendments that the caller knows.
 func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
+	return b.VerifyRequired(trusted, Requirement{})
+}
+
+// VerifyRequired is Verify that also notes each record which lacks a required part.
+func (b *Bundle) VerifyRequired(trusted *roster.Roster, required Requirement) (*Report, error) {
+	if b.Equivocation != nil && len(required.Parts) > 0 {
+		return nil, errNoRecords
+	}
 	report, verified, err := b.verifyClaim(trusted)
 	if err != nil {
 		return nil, err
 	}
+	if decided := report.Decision; decided != nil &&
+		required.isWithheld(&decided.Block, verified.blocks[decided.ID].header) {
+		// Its code sorts last.
+		report.Notes = append(report.Notes, Note{Code: NoteWithheld, Count: 1, Blocks: []block.ID{decided.ID}})
+	}
 	if report.Interval != nil {
-		notes := newChainNotes()
+		notes := newChainNotes(required)
 		for i := range report.Interval.Blocks {
 			notes.checkBlock(verified, &report.Interval.Blocks[i])
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// precedingWindow is how many own blocks one search for the record before a period covers.
+	// precedingWindow is how many own blocks the first search for the record before a period covers.
 	precedingWindow = 256
 	// maxClockSkew is how far ahead of the client's clock a record may be, and still prove that a period is over.
 	maxClockSkew = time.Minute
@@ -47,6 +48,20 @@ func (c *Client) ExportAudit(
 type AuditOptions struct {
 	Parts             *lacev1.Parts
 	AllowUnreplicated bool
+	// Kind, unless it is empty, limits Parts to the records of that kind, and opens their metadata too.
+	Kind string
+	// OpensOtherMetadata opens the metadata of the other records, which proves that none of Kind is withheld. Without it
+	// nothing of them is opened, so the two adjacent records must be of Kind.
+	OpensOtherMetadata bool
+}
+
+// ApplyTo sets the parts of the request for an interval.
+func (o *AuditOptions) ApplyTo(request *lacev1.ExportRequest) {
+	request.Parts, request.AllowUnreplicated = o.Parts, o.AllowUnreplicated
+	if o.Kind != "" {
+		request.Kind, request.Parts = o.Kind, &lacev1.Parts{Metadata: o.OpensOtherMetadata}
+		request.KindParts = &lacev1.Parts{Metadata: true, Terms: o.Parts.GetTerms(), Payload: o.Parts.GetPayload()}
+	}
 }
 
 // ExportAuditWithOptions is ExportAudit with further options.
@@ -68,15 +83,23 @@ func (c *Client) ExportAuditWithOptions(
 			manifest.Before,
 		)
 	}
-	sections, err := c.findSettledSections(ctx, manifest.From, manifest.Before)
+	outside := options
+	if outside.Parts = (&lacev1.Parts{Metadata: true}); options.OpensOtherMetadata {
+		outside.Kind = ""
+	}
+	sections, err := c.findSettledSections(ctx, manifest.From, manifest.Before, outside.Kind)
 	if err != nil {
 		return err
 	}
 	for _, section := range sections {
-		request := &lacev1.ExportRequest{Parts: &lacev1.Parts{Metadata: true}, AllowUnreplicated: options.AllowUnreplicated}
-		request.PeriodFrom, request.PeriodBefore = timestamppb.New(manifest.From), timestamppb.New(manifest.Before)
+		request := &lacev1.ExportRequest{
+			PeriodFrom:   timestamppb.New(manifest.From),
+			PeriodBefore: timestamppb.New(manifest.Before),
+		}
 		if section.isInPeriod {
-			request.Parts = options.Parts
+			options.ApplyTo(request)
+		} else {
+			outside.ApplyTo(request)
 		}
 		err := c.exportIntervals(ctx, section.first, section.last, request, func(file []byte) error {
 			manifest.BundleCount++
@@ -94,28 +117,34 @@ func (c *Client) ExportAuditWithOptions(
 }
 
 // findSettledSections is findSections once no append of the period is in progress. It fails without that wait.
-func (c *Client) findSettledSections(ctx context.Context, from, before time.Time) ([]auditSection, error) {
+func (c *Client) findSettledSections(ctx context.Context, from, before time.Time, kind string) ([]auditSection, error) {
 	settledAt := before.Add(settlingTime)
 	isSettled := time.Now().After(settledAt)
-	sections, err := c.findSections(ctx, from, before)
+	sections, err := c.findSections(ctx, from, before, kind)
 	if err != nil || isSettled {
 		return sections, err
 	}
 	if !ctxtime.Sleep(ctx, time.Until(settledAt)) {
 		return nil, ctx.Err()
 	}
-	return c.findSections(ctx, from, before)
+	return c.findSections(ctx, from, before, kind)
 }
 
 // recordSearch finds own records by their time. After its first error it finds none.
 type recordSearch struct {
 	client *Client
-	err    error
+	// kind, unless it is empty, is that of all records that it finds.
+	kind string
+	err  error
 }
 
 // findSections returns consecutive sections from the record before a period to the record after it.
-func (c *Client) findSections(ctx context.Context, fromTime, beforeTime time.Time) ([]auditSection, error) {
-	now, search := time.Now(), recordSearch{client: c}
+func (c *Client) findSections(
+	ctx context.Context,
+	fromTime, beforeTime time.Time,
+	kind string,
+) ([]auditSection, error) {
+	now, search := time.Now(), recordSearch{client: c, kind: kind}
 	from, before, latest := timestamppb.New(fromTime), timestamppb.New(beforeTime), timestamppb.New(now.Add(maxClockSkew))
 	findInside := func(first uint64) uint64 {
 		return search.findFirst(ctx, &lacev1.Filter{FirstSequence: first, RecordedFrom: from, RecordedBefore: before})
@@ -150,15 +179,19 @@ func (c *Client) findSections(ctx context.Context, fromTime, beforeTime time.Tim
 	if search.err != nil {
 		return nil, search.err
 	}
+	remedy := "any record"
+	if kind != "" {
+		remedy = fmt.Sprintf("a record of kind %q, or open the metadata of the other kinds", kind)
+	}
 	return nil, connect.Errorf(connect.CodeFailedPrecondition,
 		"no own record has a time from %s on that has passed and follows all records of the period, "+
-			"so nothing proves where the period ends; once it is over, append any record",
-		beforeTime.Format(time.RFC3339))
+			"so nothing proves where the period ends; once it is over, append %s",
+		beforeTime.Format(time.RFC3339), remedy)
 }
 
 // findFirst returns the sequence of the first record that filter selects, or 0.
 func (s *recordSearch) findFirst(ctx context.Context, filter *lacev1.Filter) uint64 {
-	if s.err == nil {
+	if filter.Kind = s.kind; s.err == nil {
 		for found, err := range s.client.List(ctx, &lacev1.ListBlocksRequest{Filter: filter, Limit: 1}) {
 			s.err = err
 			return found.GetSequence()
@@ -169,10 +202,10 @@ func (s *recordSearch) findFirst(ctx context.Context, filter *lacev1.Filter) uin
 
 // findLast returns the highest sequence up to last of a record with a time before the given one, or 0.
 func (s *recordSearch) findLast(ctx context.Context, last uint64, before *timestamppb.Timestamp) (sequence uint64) {
-	for ; last > 0 && sequence == 0 && s.err == nil; last -= min(last, precedingWindow) {
-		filter := &lacev1.Filter{
-			RecordedBefore: before, FirstSequence: last - min(last, precedingWindow) + 1, LastSequence: last,
-		}
+	for window := uint64(precedingWindow); last > 0 && sequence == 0 && s.err == nil; window *= 2 {
+		filter := &lacev1.Filter{Kind: s.kind, RecordedBefore: before, LastSequence: last}
+		last -= min(last, window)
+		filter.FirstSequence = last + 1
 		for found, err := range s.client.List(ctx, &lacev1.ListBlocksRequest{Filter: filter}) {
 			sequence, s.err = found.GetSequence(), err
 		}

@@ -61,7 +61,7 @@ func TestAuditCoversItsPeriodWhateverTheClocks(t *testing.T) {
 				times = append(times, getTime(hour))
 			}
 			cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler { return recordNode{n, times} })
-			sections, err := cluster.newClient(t, Options{}).findSections(t.Context(), getTime(10), getTime(20))
+			sections, err := cluster.newClient(t, Options{}).findSections(t.Context(), getTime(10), getTime(20), "")
 			if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 				t.Fatal(err)
 			}
@@ -94,7 +94,7 @@ func TestAuditWaitsForTheAppendsInProgressAtTheEndOfItsPeriod(t *testing.T) {
 	cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler {
 		return lateRecordNode{recordNode{n, times}, times[0].Add(lacev1.WriteTimeout)}
 	})
-	sections, err := cluster.newClient(t, Options{}).findSettledSections(t.Context(), from, before)
+	sections, err := cluster.newClient(t, Options{}).findSettledSections(t.Context(), from, before, "")
 	if actual := formatSections(sections); actual != "PmPm" {
 		t.Errorf("sections are %q (%v), expected PmPm", actual, err)
 	}

@@ -13,6 +13,8 @@ from audit import verify_audit
 from blocking_notes import has_blocking_note
 from bundle import verify_bundle
 from codec import InvalidError
+from notes import Requirement
+from records import PART_NAMES
 
 EXIT_INVALID, EXIT_UNPROVED = 1, 3
 
@@ -24,16 +26,24 @@ def main() -> int:
     parser.add_argument(
         "--amendment", type=Path, action="append", default=[], help="a signed amendment file, or a directory of them"
     )
+    parser.add_argument(
+        "--require", help="parts that every record must open unless it is erased, such as terms,payload"
+    )
+    parser.add_argument("--kind", help="exempt the records that are shown to be of another kind from --require")
     arguments = parser.parse_args()
+    parts = () if arguments.require is None else tuple(name.strip().lower() for name in arguments.require.split(","))
+    if not set(parts) <= set(PART_NAMES) or arguments.kind == "" or (arguments.kind and not parts):
+        parser.error(f"--require takes any of {', '.join(PART_NAMES)}, and --kind needs it and a value")
+    required = Requirement(parts, arguments.kind)
     exit_status = 0
     for path in arguments.bundles:
         try:
             genesis = arguments.genesis.read_bytes()
             supplied = omit_void_amendments(genesis, load_amendments(arguments.amendment))
             if path.is_dir():
-                report = verify_audit(genesis, path, supplied)
+                report = verify_audit(genesis, path, supplied, required)
             else:
-                report = verify_bundle(genesis, path.read_bytes(), supplied)
+                report = verify_bundle(genesis, path.read_bytes(), supplied, required)
             if has_blocking_note(report):
                 exit_status = exit_status or EXIT_UNPROVED
         except InvalidError as error:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bundle import STATUSES, format_time, verify_claim
 from codec import BlockID, InvalidError, check_type, match_string, parse_block_id, parse_json, parse_object, require
-from notes import Notes, Report
+from notes import NO_REQUIREMENT, Notes, Report, Requirement
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
@@ -36,7 +36,9 @@ def read_file(path: Path) -> bytes:
     return path.read_bytes()
 
 
-def verify_audit(genesis_file: bytes, directory: Path, supplied: Sequence[bytes] = ()) -> Report:
+def verify_audit(
+    genesis_file: bytes, directory: Path, supplied: Sequence[bytes] = (), required: Requirement = NO_REQUIREMENT
+) -> Report:
     """Return what the directory proves, or raise InvalidError."""
     manifest = parse_object(parse_json(read_file(directory / "audit.json")), "format from before bundle_count")
     require(manifest["format"] == "lace-audit/1", f"manifest has the format {manifest['format']!r}")
@@ -48,7 +50,7 @@ def verify_audit(genesis_file: bytes, directory: Path, supplied: Sequence[bytes]
     verdicts: Counter[str] = Counter()
     surplus_name = f"{bundle_count + 1:06}.json"
     require(not (directory / surplus_name).exists(), f"{surplus_name} exists, but bundle_count is {bundle_count}")
-    previous_id, notes = None, Notes()
+    previous_id, notes = None, Notes(required)
     for number in range(1, bundle_count + 1):
         name = f"{number:06}.json"
         claim, attested = verify_claim(genesis_file, read_file(directory / name), supplied, notes)

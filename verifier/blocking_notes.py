@@ -7,11 +7,13 @@ MAX_IDLE_MICROSECONDS = 3 * 24 * 3600 * 10**6
 
 
 def has_blocking_note(report: Report) -> bool:
+    codes = {note["code"] for note in report.get("notes", [])}
+    if "withheld" in codes:
+        return True
     if commit := report.get("decision", {}).get("commit"):
         signed_ids = [commit["id"], *commit["approvals"]]
         revoked_ids = {answer["id"] for answer in report["decision"]["answers"] if "creator_revoked" in answer}
         return commit.get("meets_rule") is False or not revoked_ids.isdisjoint(signed_ids)
-    codes = {note["code"] for note in report.get("notes", [])}
     return "creator_revoked" in codes or ("distant_boundary" in codes and exceeds_idle_time(report))
 
 

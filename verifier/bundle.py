@@ -22,7 +22,7 @@ from codec import (
     require,
 )
 from decisions import KEY_MARKER, PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
-from notes import Notes, Report
+from notes import NO_REQUIREMENT, Notes, Report, Requirement
 from records import (
     MIN_TIME,
     VERDICTS,
@@ -59,6 +59,10 @@ def describe_rule(rule: Rule) -> Report:
 
 def get_deadline(rule: Rule | None, verdict: str) -> int | None:
     return rule.deadline if rule and rule.deadline != MIN_TIME and verdict in ("approve", "commit") else None
+
+
+def has_key_tags(block: Block) -> bool:
+    return len(block.tags) == 2 and block.tags[0] == KEY_MARKER
 
 
 class AttestedBlocks:
@@ -218,8 +222,8 @@ class AttestedBlocks:
         return self.opened_parts[block.id]["terms"].content.startswith(PREFIX) or not block.references
 
     def check_interval_block(self, entry: Report, notes: Notes) -> None:
-        notes.check_record(entry)
         block = self.blocks[parse_block_id(entry["id"])]
+        notes.check_record(entry, has_key_tags(block))
         inbox_tags = (KEY_MARKER, self.metadata_digests.get(block.id))
         other_tag_count = sum(tag not in self.erasure_tags and tag not in inbox_tags for tag in block.tags)
         readable_count = int("verdict" in entry or self.has_random_tag(block))
@@ -245,7 +249,7 @@ class AttestedBlocks:
     def describe_decision(self, value: object, notes: Notes) -> Report:
         decision = self.get_block(parse_block_id(value))
         report = self.describe_block(decision)
-        notes.check_record(report)
+        notes.check_record(report, has_key_tags(decision))
         proposal = self.proposals.get(decision.id)
         if proposal is None:
             referencing = [block for _, block in sorted(self.blocks.items()) if decision.id in block.references]
@@ -305,10 +309,13 @@ def describe_equivocation(roster: Roster, ranges: list[Range], value: object) ->
     return {"offender": offender.hex(), "offender_name": name, "blocks": [str(block_id) for block_id in block_ids]}
 
 
-def verify_bundle(genesis_file: bytes, bundle_file: bytes, supplied: Sequence[bytes] = ()) -> Report:
+def verify_bundle(
+    genesis_file: bytes, bundle_file: bytes, supplied: Sequence[bytes] = (), required: Requirement = NO_REQUIREMENT
+) -> Report:
     """Return what the bundle proves, given the reader's amendments in supplied, or raise InvalidError."""
-    notes = Notes()
+    notes = Notes(required)
     report, attested = verify_claim(genesis_file, bundle_file, supplied, notes)
+    require("equivocation" not in report or not required.parts, "a proof of equivocation has no parts to require")
     for entry in report.get("interval", {}).get("blocks", []):
         attested.check_interval_block(entry, notes)
     return report | notes.describe_notes()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/bundle"
@@ -102,4 +103,30 @@ func TestSuppliedAmendmentsMayRepeatThoseOfTheBundle(t *testing.T) {
 func writeAmendment(t *testing.T, directory string, index int, encoding []byte) {
 	file := testnetwork.Must(testnetwork.Must(roster.DecodeUpdate(encoding)).Encode())
 	requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%03d.json", index)), file, 0o600))
+}
+
+func TestVerifiersAgreeOnWhatIsWithheld(t *testing.T) {
+	t.Parallel()
+	for command, expected := range map[string]int{
+		"notes/complete-decision.json --require=metadata,terms,payload":             0,
+		"notes/trade-interval.json --require=metadata,terms,payload":                0,
+		"notes/verdict-terms-left-out.json --require=metadata":                      0,
+		"notes/verdict-terms-left-out.json --require=terms":                         3,
+		"notes/verdict-terms-left-out.json --require=terms --kind=approve":          3,
+		"notes/verdict-terms-left-out.json --require=terms --kind=settlement":       0,
+		"bundles/rule-met.json --require=payload --kind=settlement":                 3,
+		"bundles/rule-withheld-rejection-in-interval.json --require=terms --kind=x": 3,
+		"bundles/interval-with-rejection-and-loss.json --require=terms":             3,
+		"bundles/interval.json --require=terms":                                     3,
+		"bundles/equivocation.json --require=terms":                                 1,
+		"audits/period --require=terms":                                             0,
+		"audits/period --require=Terms,payload":                                     3,
+		"audits/period --require=payload --kind=settlement":                         0,
+	} {
+		arguments := strings.Fields(command)
+		arguments[0] = filepath.Join(vectorDirectory, arguments[0])
+		if code := runBothVerifiers(t, arguments...); code != expected {
+			t.Errorf("%s has exit code %d, expected %d", command, code, expected)
+		}
+	}
 }

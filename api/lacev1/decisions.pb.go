@@ -1971,8 +1971,12 @@ type ExportRequest struct {
 	// For an interval that is a part of a period's export. With the terms, it also opens those of the proposals that its
 	// verdicts answer, if the own record that keeps them has a time in this period. Unset opens nothing outside the interval.
 	// Without the terms, the bundle names the nearest lost block on each side of the interval.
-	PeriodFrom    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=period_from,json=periodFrom,proto3" json:"period_from,omitempty"`
-	PeriodBefore  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=period_before,json=periodBefore,proto3" json:"period_before,omitempty"`
+	PeriodFrom   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=period_from,json=periodFrom,proto3" json:"period_from,omitempty"`
+	PeriodBefore *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=period_before,json=periodBefore,proto3" json:"period_before,omitempty"`
+	// For an interval: the records of this kind also open kind_parts. A node of the previous release ignores both, and so
+	// opens less.
+	Kind          string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
+	KindParts     *Parts `protobuf:"bytes,11,opt,name=kind_parts,json=kindParts,proto3" json:"kind_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2066,6 +2070,20 @@ func (x *ExportRequest) GetPeriodFrom() *timestamppb.Timestamp {
 func (x *ExportRequest) GetPeriodBefore() *timestamppb.Timestamp {
 	if x != nil {
 		return x.PeriodBefore
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetKindParts() *Parts {
+	if x != nil {
+		return x.KindParts
 	}
 	return nil
 }
@@ -2261,7 +2279,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
 	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xa6\x03\n" +
+	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xe9\x03\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -2272,7 +2290,11 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x12allow_unreplicated\x18\a \x01(\bR\x11allowUnreplicated\x12;\n" +
 	"\vperiod_from\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"periodFrom\x12?\n" +
-	"\rperiod_before\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\fperiodBefore\"&\n" +
+	"\rperiod_before\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\fperiodBefore\x12\x12\n" +
+	"\x04kind\x18\n" +
+	" \x01(\tR\x04kind\x12-\n" +
+	"\n" +
+	"kind_parts\x18\v \x01(\v2\x0e.lace.v1.PartsR\tkindParts\"&\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +
@@ -2400,11 +2422,12 @@ var file_lacev1_decisions_proto_depIdxs = []int32{
 	3,  // 44: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
 	33, // 45: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
 	33, // 46: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	3,  // 47: lace.v1.ExportRequest.kind_parts:type_name -> lace.v1.Parts
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }

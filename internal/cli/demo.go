@@ -28,7 +28,7 @@ var demoOrganizations = [...]devnet.OrganizationPlan{
 func newDemoCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Start a small consortium, take one decision through its whole life, and stop",
+		Short: "Start a small consortium, take one settlement through its whole life, and stop",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := os.MkdirTemp("", "lace-demo-")
@@ -83,7 +83,7 @@ func runDemo(ctx context.Context, directory string, narration io.Writer) (*demo.
 		defer clients[i].Close()
 	}
 	return demo.Run(ctx, demo.Options{
-		Proposer: clients[0], Counterparties: [2]*client.Client{clients[1], clients[3]}, Regulator: clients[2],
+		Proposer: clients[0], Counterparty: clients[1], Outsider: clients[3], Regulator: clients[2],
 		Genesis: genesis, Output: narration,
 	})
 }

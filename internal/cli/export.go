@@ -19,6 +19,7 @@ import (
 
 type exportFlags struct {
 	request                                     lacev1.ExportRequest
+	options                                     client.AuditOptions
 	partNames                                   []string
 	disclosurePath, commitPath, outputDirectory string
 	from, before                                *timestamppb.Timestamp
@@ -47,7 +48,10 @@ readable only if the terms are opened, so not those on proposals that were kept 
 	flags.Var(timestampFlag{&f.from}, "from", "date or time at which the period starts")
 	flags.Var(timestampFlag{&f.before}, "before", "date or time at which the period ends")
 	flags.StringVarP(&f.outputDirectory, "output", "o", "", "new `directory` for the period")
-	flags.BoolVar(&f.request.AllowUnreplicated, "allow-unreplicated", false,
+	flags.StringVar(&f.options.Kind, "kind", "", "open only the records of this `kind` in an interval or a period")
+	flags.BoolVar(&f.options.OpensOtherMetadata, "other-metadata", false,
+		"with --kind, open the kind and times of the other records, which proves that none of that kind is withheld")
+	flags.BoolVar(&f.options.AllowUnreplicated, "allow-unreplicated", false,
 		"also export own blocks that no peer holds, which can convict the organization after a restore")
 	command.MarkFlagsRequiredTogether("first", "last")
 	command.MarkFlagsRequiredTogether("from", "before", "output")
@@ -56,9 +60,13 @@ readable only if the terms are opened, so not those on proposals that were kept 
 
 func (f *exportFlags) export(ctx context.Context, env *environment, api *client.Client, id string) (err error) {
 	request := &f.request
-	if request.Parts, err = parsePartNames(f.partNames); err != nil {
+	if f.options.Parts, err = parsePartNames(f.partNames); err != nil {
 		return err
 	}
+	if f.options.OpensOtherMetadata && f.options.Kind == "" {
+		return errors.New("--other-metadata needs --kind")
+	}
+	f.options.ApplyTo(request)
 	disclosure, err := env.readText(f.disclosurePath, maxDisclosureBytes)
 	if err != nil {
 		return err
@@ -85,8 +93,7 @@ func (f *exportFlags) exportPeriod(ctx context.Context, env *environment, api *c
 		return err
 	}
 	fileCount := 0
-	options := client.AuditOptions{Parts: f.request.GetParts(), AllowUnreplicated: f.request.GetAllowUnreplicated()}
-	err := api.ExportAuditWithOptions(ctx, f.from.AsTime(), f.before.AsTime(), options,
+	err := api.ExportAuditWithOptions(ctx, f.from.AsTime(), f.before.AsTime(), f.options,
 		func(name string, content []byte) error {
 			fileCount++
 			return durable.CreateFile(filepath.Join(f.outputDirectory, name), content, durable.PrivateMode)

@@ -34,17 +34,37 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		Long: "Check a proof bundle offline against the genesis file, and print what it proves.\n\n" +
 			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.\n\n" +
 			"The exit status is 1 for an invalid proof. It is 3, after the report, if a commit is not shown to meet its rule,\n" +
-			"the claim rests on a revoked member's key, or a record that bounds the period is days away from it.",
+			"the claim rests on a revoked member's key, a record that bounds the period is days away from it, or a part\n" +
+			"that --require names is withheld.",
 		Args: cobra.ExactArgs(1),
 	}
 	source := addRosterFlags(command)
+	var required bundle.Requirement
+	partNames := command.Flags().StringSlice(
+		"require",
+		nil,
+		"`parts` that every record must open, unless it is erased: metadata, terms, payload",
+	)
+	command.Flags().StringVar(
+		&required.Kind,
+		"kind",
+		"",
+		"exempt the records that are shown to be of another `kind` from --require",
+	)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		parts, err := parsePartNames(*partNames)
+		if err != nil {
+			return err
+		}
+		if required.Parts = parts.List(); required.Kind != "" && len(required.Parts) == 0 {
+			return errors.New("--kind needs --require")
+		}
 		members, err := source.loadRoster()
 		if err != nil {
 			return err
 		}
 		if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
-			report, err := bundle.VerifyAudit(os.DirFS(arguments[0]), members)
+			report, err := bundle.VerifyAuditRequired(os.DirFS(arguments[0]), members, required)
 			if err != nil {
 				return fmt.Errorf("audit directory is not valid: %w", err)
 			}
@@ -55,7 +75,7 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := proof.Verify(members)
+		report, err := proof.VerifyRequired(members, required)
 		if err != nil {
 			return fmt.Errorf("bundle is not valid: %w", err)
 		}

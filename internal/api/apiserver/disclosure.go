@@ -26,7 +26,7 @@ func (s *decisionService) Disclose(
 	}
 	parts := []block.Part{block.PartTerms}
 	if request.GetParts() != nil {
-		parts = parseParts(request.GetParts())
+		parts = request.GetParts().List()
 	}
 	content, err := s.readDisclosable(ctx, id, parts)
 	if err != nil {
@@ -194,16 +194,4 @@ func discloseContent(content *sequencer.Content, parts []block.Part) *block.Disc
 
 func hasErasablePart(parts []block.Part) bool {
 	return slices.Contains(parts, block.PartTerms) || slices.Contains(parts, block.PartPayload)
-}
-
-func parseParts(selection *lacev1.Parts) []block.Part {
-	var parts []block.Part
-	for part, isSelected := range [block.PartCount]bool{
-		selection.GetMetadata(), selection.GetTerms(), selection.GetPayload(),
-	} {
-		if isSelected {
-			parts = append(parts, block.Part(part))
-		}
-	}
-	return parts
 }

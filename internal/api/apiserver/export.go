@@ -33,9 +33,11 @@ const (
 // exporter streams one bundle. It holds one page of records or one range at a time.
 type exporter struct {
 	*decisionService
-	parts  []block.Part
-	output chunkWriter
-	file   *bundle.Writer
+	// parts are opened of the records of kind, or of all if that is empty, and otherKindParts of the others.
+	parts, otherKindParts []block.Part
+	kind                  string
+	output                chunkWriter
+	file                  *bundle.Writer
 	// members is the roster whose amendments the bundle holds. It is read after the blocks of the claim.
 	members *roster.Roster
 	// subjects has the ranges of the proposals that the verdicts of an interval answer, and of lost blocks around it.
@@ -61,19 +63,31 @@ func (s *decisionService) Export(
 	stream lacev1.LaceServiceExportServerStream,
 ) error {
 	admission.GetCall(ctx).Responses.MaxWait = exportMemoryWait
-	e := &exporter{decisionService: s, parts: parseParts(request.GetParts()), subjects: newRangeSet(s.view)}
+	e := &exporter{decisionService: s, parts: request.GetParts().List(), subjects: newRangeSet(s.view)}
 	e.allowsUnreplicated = request.GetAllowUnreplicated()
 	if from, before := request.GetPeriodFrom(), request.GetPeriodBefore(); from != nil || before != nil {
 		if !from.IsValid() || !before.IsValid() || !from.AsTime().Before(before.AsTime()) {
 			return newInvalidArgument("set both period_from and a later period_before, or neither")
 		}
-		e.period = &sequencer.RecordFilter{RecordedFrom: from.AsTime(), RecordedBefore: before.AsTime()}
+		e.period = &sequencer.RecordFilter{
+			RecordedFrom:   from.AsTime(),
+			RecordedBefore: before.AsTime(),
+			Kind:           request.GetKind(),
+		}
 	}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
+	if e.kind = request.GetKind(); e.kind != "" {
+		e.otherKindParts, e.parts = e.parts, append(request.GetKindParts().List(), e.parts...)
+		e.detail += fmt.Sprintf(", and %v of one kind", request.GetKindParts().List())
+	}
 	var err error
 	switch isDecision := request.GetProposal() != nil; {
+	case e.kind == "" && request.GetKindParts() != nil, e.kind != "" && !isInterval:
+		err = newInvalidArgument("kind_parts needs kind, and kind an interval")
+	case e.kind != "" && hasErasablePart(e.otherKindParts):
+		err = newInvalidArgument("with kind, parts may open only the metadata")
 	case request.GetOffender() != "" && !isInterval && !isDecision:
 		err = e.writeEquivocation(request.GetOffender())
 	case request.GetOffender() != "" || isInterval == isDecision:
@@ -353,12 +367,20 @@ func (e *exporter) discloseParts(content *sequencer.Content, parts []block.Part)
 	return disclosure
 }
 
+// selectParts returns the parts that an interval opens of content.
+func (e *exporter) selectParts(content *sequencer.Content) []block.Part {
+	if e.kind != "" && content.Metadata.Kind != e.kind {
+		return e.otherKindParts
+	}
+	return e.parts
+}
+
 // writeDisclosures opens the requested parts of records.
 func (e *exporter) writeDisclosures(records []sequencer.Content) error {
 	// One entry of the access log then covers the page.
 	var disclosures []*block.Disclosure
 	for i := range records {
-		if disclosure := e.discloseParts(&records[i], e.parts); disclosure != nil {
+		if disclosure := e.discloseParts(&records[i], e.selectParts(&records[i])); disclosure != nil {
 			disclosures = append(disclosures, disclosure)
 		}
 	}

@@ -346,7 +346,8 @@ func (e *exporter) hasErasureTag(ctx context.Context, content *sequencer.Content
 func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Content, firstSequence uint64) error {
 	for i := range records {
 		envelope, err := decision.DecodeEnvelope(e.Self.Member, records[i].Record.Terms.Content)
-		if err != nil || envelope.Subject == nil || envelope.Verdict == 0 {
+		isOpened := slices.Contains(e.selectParts(&records[i]), block.PartTerms)
+		if err != nil || envelope.Subject == nil || envelope.Verdict == 0 || !isOpened {
 			continue
 		}
 		subject := *envelope.Subject
@@ -376,7 +377,7 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 	return nil
 }
 
-// writeSubjectTerms opens the terms of a proposal if the own record that keeps them belongs to the period.
+// writeSubjectTerms opens the terms of a proposal if the own record that keeps them belongs to the period and the kind.
 func (e *exporter) writeSubjectTerms(ctx context.Context, subject block.ID) (err error) {
 	var disclosure *block.Disclosure
 	record := subject

@@ -60,7 +60,7 @@ func (s *decisionService) discloseProposal(
 	result *sequencer.AppendResult,
 	selection *lacev1.Parts,
 ) ([]byte, error) {
-	id, parts := result.ID, append(parseParts(selection), block.PartTerms)
+	id, parts := result.ID, append(selection.List(), block.PartTerms)
 	// A large record is read again, which reserves its memory.
 	if result.Content != nil && measureDisclosure(result.Content) <= admission.SmallCallBytes {
 		return jsonfile.Encode(discloseContent(result.Content, parts))

@@ -13,9 +13,15 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/settlement"
 )
 
 func (s *scenario) audit(ctx context.Context) error {
+	disclosed, err := s.Proposer.Disclose(ctx, &lacev1.DiscloseRequest{Id: s.proposal.GetId()})
+	if err != nil {
+		return err
+	}
+	s.proposal.Disclosure = disclosed.GetDisclosure()
 	imported := &lacev1.ImportDecisionRequest{Disclosure: s.proposal.GetDisclosure(), Wait: wait}
 	if _, err := s.Regulator.ImportDecision(ctx, imported); err != nil {
 		return err
@@ -59,7 +65,7 @@ func (s *scenario) checkVerdicts(decision *bundle.DecisionReport) error {
 	for _, answer := range decision.Answers {
 		s.report.Verdicts[answer.CreatorName] = answer.Verdict
 	}
-	for _, party := range []*client.Client{s.Counterparties[0], s.Counterparties[1], s.Proposer} {
+	for _, party := range []*client.Client{s.Counterparty, s.Proposer} {
 		expected := block.VerdictApprove
 		if party == s.Proposer {
 			expected = block.VerdictCommit
@@ -70,9 +76,9 @@ func (s *scenario) checkVerdicts(decision *bundle.DecisionReport) error {
 		fmt.Fprintf(s.Output, "     %-8s %s\n", expected, s.getName(party))
 	}
 	if meetsRule := decision.Commit.MeetsRule; meetsRule == nil || !*meetsRule {
-		return fmt.Errorf("commit rests on the approvals %v, expected those of both parties", decision.Commit.Approvals)
+		return fmt.Errorf("commit rests on the approvals %v, expected that of the counterparty", decision.Commit.Approvals)
 	}
-	fmt.Fprintln(s.Output, "     the commit names both approvals by hash, so the rule was met before it")
+	fmt.Fprintln(s.Output, "     the commit names the approval by hash, so the rule was met before it")
 	return nil
 }
 
@@ -97,7 +103,14 @@ func (s *scenario) exportDecision(
 }
 
 func (s *scenario) auditPeriod(ctx context.Context) error {
-	party, end := s.Counterparties[0], time.Now()
+	party := s.Counterparty
+	if _, err := party.Append(
+		ctx,
+		&lacev1.AppendRequest{Kind: "fraud-notice", Terms: []byte("confidential")},
+	); err != nil {
+		return err
+	}
+	end := time.Now()
 	following, err := party.Append(ctx, &lacev1.AppendRequest{Kind: "end-of-day"})
 	if err != nil {
 		return err
@@ -110,20 +123,25 @@ func (s *scenario) auditPeriod(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory) //nolint:errcheck // The directory is temporary.
-	err = party.ExportAudit(ctx, s.start, end, &lacev1.Parts{Terms: true}, func(name string, content []byte) error {
+	options := client.AuditOptions{Parts: &lacev1.Parts{Terms: true}, Kind: settlement.Kind, OpensOtherMetadata: true}
+	err = party.ExportAuditWithOptions(ctx, s.start, end, options, func(name string, content []byte) error {
 		return os.WriteFile(filepath.Join(directory, name), content, 0o600)
 	})
 	if err != nil {
 		return err
 	}
-	report, err := bundle.VerifyAudit(os.DirFS(directory), s.Genesis)
+	report, err := bundle.VerifyAuditRequired(os.DirFS(directory), s.Genesis,
+		bundle.Requirement{Parts: []block.Part{block.PartTerms}, Kind: settlement.Kind})
 	if err != nil {
 		return err
 	}
-	if len(report.Verdicts) != 1 || report.Verdicts[block.VerdictApprove] != 1 {
-		return fmt.Errorf("period has the verdicts %v, expected one approval", report.Verdicts)
+	if len(report.Verdicts) != 1 || report.Verdicts[block.VerdictApprove] != 1 || len(report.ListBlockingNotes()) > 0 {
+		return fmt.Errorf("period has the verdicts %v and the notes %v, expected one approval", report.Verdicts, report.Notes)
 	}
-	s.printAction(party, "exports its records since the start, by time")
-	s.printAction(s.Regulator, "verifies offline that none is missing, and reads one verdict in them: the approval")
+	s.printAction(party, "exports the terms of its settlements since the start, but not those of a fraud notice")
+	s.printAction(
+		s.Regulator,
+		"verifies offline that no settlement is withheld, and reads one verdict in them: the approval",
+	)
 	return nil
 }

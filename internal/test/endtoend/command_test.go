@@ -21,7 +21,7 @@ import (
 func TestDemoVerifiesADecisionAndCleansUp(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
-	if report := runLaceJSON[demo.Report](t, "demo"); len(report.Verdicts) != 3 {
+	if report := runLaceJSON[demo.Report](t, "demo"); len(report.Verdicts) != 2 {
 		t.Errorf("report is %+v, expected three verdicts", report)
 	}
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {

@@ -25,6 +25,7 @@ func TestShellExamplesOfTheManual(t *testing.T) {
 
 	for page, expected := range map[string]string{
 		"README.md":         `(?s)"creator_name": "org-0".*CONTENT_STATE_HELD_ELSEWHERE\nhello$`,
+		"docs/inbox.md":     `^(\S+  committed  \S+\n){2}$`,
 		"docs/api.md":       `(?s)^verified +decision of org-0.*\(100000 bytes\)`,
 		"docs/decisions.md": `(?s)terms +"\{\\"amount.*org-1 +approve.*org-0 +commit.*records erased: 1`,
 	} {

@@ -1,11 +1,13 @@
 package endtoend
 
 import (
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
@@ -37,14 +39,32 @@ func TestPythonExampleSettlesThroughGateways(t *testing.T) {
 	organizations := createOrganizations(t, 2)
 	startAll(organizations...)
 	organizations[0].killNodes(0)
+	reference := decision.NewTradeReference().String()
 	arguments := slices.Concat([]string{"examples/python/settle.py"},
-		startGateway(t, organizations[0].Profile).listArguments(), startGateway(t, organizations[1].Profile).listArguments(),
-		[]string{"S-1"})
+		startGateway(t, organizations[0].Profile).listArguments(), []string{organizations[1].Name, reference})
+	// The counterparty uses the command line, whose encoding of the payment must be the example's.
+	counterparty := exec.CommandContext(newContext(t), executable, slices.Concat(
+		[]string{
+			"--profile",
+			organizations[1].Profile,
+			"inbox",
+			"submit",
+			"--wait=1m",
+			"--counterparty",
+			organizations[0].Name,
+		},
+		listPaymentFlags(reference, "1.250,50"),
+	)...)
+	requireNoError(t, counterparty.Start())
 	var outputs [2]string
 	for i := range outputs {
 		outputs[i] = runProgram(t, environment, python, arguments...)
 	}
-	if !strings.Contains(outputs[0], "committed "+organizations[0].ID) || outputs[0] != outputs[1] {
+	if requireNoError(
+		t,
+		counterparty.Wait(),
+	); !strings.HasPrefix(outputs[0], "TRADE_STATE_COMMITTED ") ||
+		outputs[0] != outputs[1] {
 		t.Errorf("two runs print %q, expected the same committed decision", outputs)
 	}
 }

@@ -95,6 +95,8 @@ func TestNotes(t *testing.T) {
 		t.Errorf("the successor supersedes %v, expected %s", actual, replaced)
 	}
 
+	trade, tradeInterval := listTradeCases()
+
 	var vectors []bundleVector
 	for _, c := range []struct {
 		name     string
@@ -103,6 +105,8 @@ func TestNotes(t *testing.T) {
 	}{
 		{"complete-decision", timely.encodeAnswers(approval, commit), ""},
 		{"complete-interval", encodeInterval(timely, 2, commit, timely.proposal), ""},
+		{"trade", trade, ""},
+		{"trade-interval", tradeInterval, "payload_unopened 0:2"},
 		{"approval-left-out", timely.encodeAnswers(commit), "commit_unproved 0:3, missing_verdict 0:2"},
 		{"commit-time-left-out", timely.encodeAnswers(approval, &undated), "metadata_unopened 0:3"},
 		{"commit-terms-left-out", timely.encodeAnswers(approval, &unopened), "commit_unproved 0:3"},

@@ -21,6 +21,8 @@
  *   counts: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
  *   awaited_names: string[], rule?: object}} Decision
+ * @typedef {{id: string, proposer_name: string, state: string, exposed_at: string, reference: string,
+ *   reference_hash: string, decision_id: string}} InboxEntry
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
  * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
@@ -32,13 +34,15 @@
  */
 
 /**
- * The response of each method that the console calls. All but those of decisions need only the right read_headers.
+ * The response of each method that the console calls. All but those of decisions and the inbox need only the right read_headers.
  * @typedef {object} Responses
  * @property {Status} GetStatus
  * @property {{members: Member[], cursor: string, has_more: boolean}} GetRoster
  * @property {{evidence: Evidence[], cursor: string, has_more: boolean}} ListEvidence
  * @property {{decisions: Decision[], cursor: string, has_more: boolean}} ListDecisions
  * @property {{decision: Decision}} GetDecision
+ * @property {{entries: InboxEntry[], cursor: string, has_more: boolean,
+ *   dropped_counts: Record<string, string>}} ListInbox
  * @property {{blocks: Block[], has_more: boolean}} ListBlocks
  * @property {{block: Block}} GetBlock
  * @property {{witnesses: {member_name: string, block_id: string}[], eligible_count: number,

@@ -1,9 +1,10 @@
 // The details of one block. Witnesses, references and the creator's standing change, so they are read again.
 
 import { AuthorizationError, parseBlockId, RequestError } from "./api.js";
-import { DECISION_REFRESH_INTERVAL_MS, describeDecision } from "./decisions.js";
+import { describeDecision } from "./decisions.js";
 import { createBadge, createBlockLink, createElement, getElement, updateChildren } from "./dom.js";
 import { formatError, formatNumber, formatReadTime, formatTimestamp } from "./format.js";
+import { LIST_REFRESH_INTERVAL_MS } from "./paged_panel.js";
 
 /** @import { Block, Client, Member, Responses } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -156,7 +157,7 @@ export class BlockPanel {
     if (tags.length === 0 || performance.now() < this.#nextDecisionTime) {
       return this.#decision;
     }
-    this.#nextDecisionTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
+    this.#nextDecisionTime = performance.now() + LIST_REFRESH_INTERVAL_MS;
     try {
       const { decision } = await this.#client.callMethod("GetDecision", { proposal: { id } });
       return [...describeDecision(decision), createElement("div", { class: "muted" }, formatReadTime())];

@@ -1,10 +1,11 @@
 import { Activity } from "./activity.js";
 import { AuthorizationError } from "./api.js";
 import { BlockPanel } from "./block.js";
-import { DecisionPanel } from "./decisions.js";
+import { createDecisionPanel } from "./decisions.js";
 import { formatBlockAddress, getElement } from "./dom.js";
 import { formatCount, formatError, formatSince } from "./format.js";
 import { renderGraph } from "./graph.js";
+import { createInboxPanel } from "./inbox.js";
 import { MAX_LANE_COUNT, selectLanes } from "./lanes.js";
 import * as panels from "./panels.js";
 import { renderTimes } from "./times.js";
@@ -31,7 +32,7 @@ export class Dashboard {
   /** @type {Set<string>} in the order of pinning */
   #pinnedIds;
   #blockPanel;
-  #decisionPanel;
+  #pagedPanels;
   #answeredAt = new Date();
   isGraphPaused = false;
 
@@ -44,7 +45,7 @@ export class Dashboard {
     this.#status = status;
     this.#pinnedIds = new Set([status.member]);
     this.#blockPanel = new BlockPanel(client, () => this.#members);
-    this.#decisionPanel = new DecisionPanel(client);
+    this.#pagedPanels = [createDecisionPanel(client), createInboxPanel(client)];
   }
 
   /** Reads the node's state and redraws. Throws only an AuthorizationError; other failures become a notice. */
@@ -67,7 +68,9 @@ export class Dashboard {
     panels.renderCluster(this.#status);
     panels.renderPeers(this.#status);
     renderTimes(this.#status);
-    void this.#decisionPanel.refreshPage();
+    for (const panel of this.#pagedPanels) {
+      void panel.refreshPage();
+    }
     // A node that recovers reports its status but refuses other reads, so those only affect their own panels.
     await this.#refreshRoster().catch(() => this.#takeMembersFromStatus());
     panels.renderSummary(this.#status, this.#members, this.#activity);

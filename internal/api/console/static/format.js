@@ -47,3 +47,8 @@ export function formatReadTime() {
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);
 }
+
+/** @param {string} value such as "DECISION_STATE_PENDING" */
+export function formatEnum(value) {
+  return value.slice(value.lastIndexOf("_") + 1).toLowerCase();
+}
