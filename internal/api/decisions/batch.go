@@ -21,6 +21,7 @@ type batch struct {
 	matcher *Matcher
 	// checkpoint is where the batch ends.
 	checkpoint
+	whole wholeCheckpoint
 	// logEnd follows only blocks that the matcher has seen when the batch takes its matches.
 	logEnd blockstore.GroupPosition
 
@@ -141,7 +142,7 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 		if err := b.insertAdded(ctx, stored); err != nil {
 			return err
 		}
-		stored.putCheckpoint(b.checkpoint)
+		b.putCheckpoint(stored)
 		stored.addLost(b.lost, b.adoptedErasure)
 		stored.addLostErasures(b.erasedLost)
 		return b.deleteErased(stored)
@@ -276,7 +277,9 @@ func (b *batch) storeRow(stored tables, completed lookup) error {
 		return err
 	}
 	updated.answers, updated.state, updated.isClosed = included, current.State, current.Closing != nil
-	members := slices.DeleteFunc(b.listMembers(updated.proposal), func(member block.MemberID) bool {
+	members := b.listMembers(updated.proposal)
+	b.whole.recordChange(members)
+	members = slices.DeleteFunc(members, func(member block.MemberID) bool {
 		return !updated.awaits(member, b.position.standing)
 	})
 	awaited := newLookup(updated, members...).listTagBits()

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -162,4 +163,31 @@ func TestCursorWithSuffixesResumesLikeTheWholeOne(t *testing.T) {
 	if suffixCount < 45 || suffixCount > 88 {
 		t.Errorf("%d of 90 responses have a suffix, expected most, and some whole cursors", suffixCount)
 	}
+}
+
+func TestPartialCheckpointFollowsTheChangesAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	n, reader := newWorld(t, 2*maxWholeHeadCount).startNode(), newConsumer(t)
+	proposals := n.importFromAll()
+	reader.read(n, 1000)
+	n.stopTracker()
+	answer(n.chains[1], proposals[0], block.VerdictCancel)
+	n.publishEverywhere()
+	n.tracker.whole.dueAt = time.Now().Add(time.Hour)
+	testnetwork.Must(n.tracker.step(t.Context(), true, true))
+	must(t, n.database.view(func(stored tables) error {
+		partial, err := decodeCheckpoint(stored.checkpoints.get(partialCheckpointKey))
+		if count := len(partial.position.heads); count != 3 {
+			t.Errorf("the partial checkpoint has %d heads, expected those of the decision's 3 members", count)
+		}
+		return err
+	}))
+	n.stop()
+	answer(n.chains[9], proposals[8], block.VerdictCancel)
+	n.publishEverywhere()
+	n.start()
+	if count := reader.read(n, 1000); count != 2 {
+		t.Errorf("the stream has %d changes after the restart, expected 2", count)
+	}
+	reader.compareWithList(n)
 }

@@ -3,17 +3,13 @@ package decisions
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
-	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/pagetree"
-	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // tables are the key ranges of one transaction. Integers are big-endian, and a sequence is that of a row's own block.
@@ -28,8 +24,7 @@ type tables struct {
 	changes table
 	// awaited maps sequence to the bits of the tags that can change the decision.
 	awaited table
-	// checkpoints has the latest checkpoint, and that of revision n under the number of n's trailing zero bits.
-	// Their ages then grow exponentially, so a cursor of any age finds one that is at most a few times as old.
+	// checkpoints has the keys of checkpoint.go.
 	checkpoints table
 	// erasures has the bounds of the erasures under the empty key, and a sequence under lastAdoptedErasureKey.
 	erasures table
@@ -42,10 +37,7 @@ type tables struct {
 	lost table
 }
 
-var (
-	latestCheckpointKey = []byte("latest")
-	anyMember           block.MemberID
-)
+var anyMember block.MemberID
 
 const integerBytes = 8
 
@@ -222,80 +214,6 @@ func (t tables) listChanged(
 	}
 	slices.Sort(sequences)
 	return slices.Compact(sequences), true
-}
-
-// checkpoint states that the rows of a revision hold every answer of position that makes a change, apart from
-// those that its reevaluations have left.
-type checkpoint struct {
-	// revision counts the transactions of the file.
-	revision uint64
-	position *Position
-	// recorded is the last own block that has been read. It can be ahead of position, since it need not be published.
-	recorded block.ID
-	// keptSequence is the last of those blocks that has a tag and a record, which may be erased.
-	keptSequence uint64
-	// lostCount counts those that have a tag and a commitment, and whose records restores have lost.
-	lostCount uint64
-	// initialSequence is the end of the own chain when the file was created.
-	initialSequence uint64
-	// forkDigest identifies the blocks of the forked chains.
-	forkDigest block.Hash
-}
-
-// getStreamPosition returns the position up to which a stream follows the rows. A barred member publishes nothing
-// more, so its streams do not wait for the blocks of its last records.
-func (c *checkpoint) getStreamPosition(self block.MemberID) *Position {
-	if !c.position.standing.isBarred(self) || c.recorded.Sequence <= c.position.heads[self].Sequence {
-		return c.position
-	}
-	extended := c.position.clone()
-	extended.unpublished = block.ID{Creator: anyMember, Sequence: c.recorded.Sequence, Hash: c.recorded.Hash}
-	return extended
-}
-
-func (t tables) putCheckpoint(c checkpoint) {
-	data := encodeIntegers(c.forkDigest[:], c.lostCount, c.keptSequence, c.initialSequence, c.revision)
-	data = c.position.appendEncoding(c.recorded.AppendEncoding(data))
-	t.checkpoints.put(latestCheckpointKey, data)
-	t.checkpoints.put([]byte{byte(bits.TrailingZeros64(c.revision))}, data)
-}
-
-func decodeCheckpoint(value []byte) (saved checkpoint, _ error) {
-	if value == nil {
-		return checkpoint{position: newEmptyPosition()}, nil
-	}
-	reader := binenc.NewReader(value)
-	reader.ReadInto("fork digest", saved.forkDigest[:])
-	saved.lostCount = reader.ReadUint64("lost count")
-	saved.keptSequence, saved.initialSequence = reader.ReadUint64("kept sequence"), reader.ReadUint64("initial sequence")
-	saved.revision, saved.recorded, saved.position = reader.ReadUint64("revision"), readID(&reader), readPosition(&reader)
-	if err := reader.Finish(); err != nil {
-		return saved, fmt.Errorf("%w: checkpoint: %w", errCorrupt, err)
-	}
-	return saved, nil
-}
-
-func (t tables) getLatestCheckpoint() (checkpoint, error) {
-	return decodeCheckpoint(t.checkpoints.get(latestCheckpointKey))
-}
-
-// findRevision returns the revision of the newest checkpoint that position covers, or 0.
-func (t tables) findRevision(view blockstore.View, position *Position) (revision uint64, _ error) {
-	for _, value := range t.checkpoints.scanEntries(nil, nil, false) {
-		saved, err := decodeCheckpoint(value)
-		if err != nil {
-			return 0, err
-		}
-		if saved.revision <= revision {
-			continue
-		}
-		if isCovered, err := position.covers(view, saved.position); err != nil {
-			return 0, err
-		} else if isCovered {
-			revision = saved.revision
-		}
-	}
-	return revision, nil
 }
 
 // listSequences returns the first limit sequences that request selects, in its order.

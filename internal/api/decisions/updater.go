@@ -30,6 +30,7 @@ type updater struct {
 	isOpen, isMatching bool
 	// current is saved with the next transaction.
 	current checkpoint
+	whole   wholeCheckpoint
 	version blockstore.Version
 	// counterparties was last read from the file at reloadedAt.
 	counterparties counterparties
@@ -55,6 +56,7 @@ func (u *updater) open(ctx context.Context) error {
 	}
 	err := u.database.view(func(stored tables) (err error) {
 		u.current, err = stored.getLatestCheckpoint()
+		u.whole.revision = u.current.revision
 		return err
 	})
 	if err != nil {
@@ -135,7 +137,7 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 		u.matcher.addMatches(matches...)
 		return false, err
 	}
-	if u.current, u.isReevaluating = next.checkpoint, next.isReevaluating; !hasBacklog {
+	if u.current, u.whole, u.isReevaluating = next.checkpoint, next.whole, next.isReevaluating; !hasBacklog {
 		u.version, u.isLoaded = version, true
 	}
 	return hasBacklog, nil
@@ -143,7 +145,7 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 
 // startBatch returns the batch that leads to the node's current position.
 func (u *updater) startBatch() (*batch, blockstore.Version, error) {
-	next := &batch{Service: u.Service, matcher: u.matcher, checkpoint: u.current}
+	next := &batch{Service: u.Service, matcher: u.matcher, checkpoint: u.current, whole: u.whole}
 	// The end is read before the heads, so they cover every main-branch block before it.
 	next.forkDigest, next.logEnd = u.view.GetDigest(u.view.ListForked())
 	next.position = u.current.position.clone()

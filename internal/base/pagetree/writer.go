@@ -55,9 +55,9 @@ func (w *treeWriter) writeChild(dst []entry, parent entry) []entry {
 // writeEntries divides entries into nodes of height, and appends an entry for each node.
 func (w *treeWriter) writeEntries(dst []entry, height byte, entries []entry) []entry {
 	for len(entries) > 0 && w.err == nil {
-		count := countFitting(entries, pageBytes)
+		count := countFitting(entries, height, pageBytes)
 		if count < len(entries) {
-			count = countFitting(entries, splitBytes)
+			count = countFitting(entries, height, splitBytes)
 		}
 		data := encodeNode(height, entries[:count])
 		at := w.pages.allocate(len(data) / pageBytes)
@@ -68,11 +68,12 @@ func (w *treeWriter) writeEntries(dst []entry, height byte, entries []entry) []e
 	return dst
 }
 
-// countFitting returns how many entries fit maxBytes. That is at least two, so each level is smaller than the one below.
-func countFitting(entries []entry, maxBytes int) int {
+// countFitting returns how many entries fit maxBytes. A branch has at least two, so that each level is smaller
+// than the one below. A large value gets a leaf of its own, which no read of its neighbors loads.
+func countFitting(entries []entry, height byte, maxBytes int) int {
 	usedBytes := nodeOverheadBytes
 	for count, e := range entries {
-		if usedBytes += len(e.key) + len(e.value) + entryOverheadBytes; usedBytes > maxBytes && count >= 2 {
+		if usedBytes += len(e.key) + len(e.value) + entryOverheadBytes; usedBytes > maxBytes && count > min(int(height), 1) {
 			return count
 		}
 	}
