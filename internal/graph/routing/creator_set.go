@@ -26,6 +26,17 @@ func (s *creatorSet) addAll(other creatorSet) {
 	}
 }
 
+// retain removes the indexes for which keep is false. It calls keep in ascending order.
+func (s creatorSet) retain(keep func(index int) bool) {
+	for wordIndex, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if bit := bits.TrailingZeros64(word); !keep(64*wordIndex + bit) {
+				s[wordIndex] &^= 1 << bit
+			}
+		}
+	}
+}
+
 // drain removes and yields the indexes, in ascending order.
 func (s creatorSet) drain() iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -25,12 +25,12 @@ const (
 type hedgeBudget struct {
 	spent     time.Duration
 	updatedAt time.Time
-	// hedgedCount is the number of creators that have had a hedge since updatedAt.
-	hedgedCount int
+	// hedgedShare is that of the recent creators, since updatedAt.
+	hedgedShare float64
 }
 
-func (b *hedgeBudget) update(creatorCount int, now time.Time) {
-	share := float64(b.hedgedCount)/float64(max(creatorCount, 1)) - maxHedgedShare
+func (b *hedgeBudget) update(now time.Time) {
+	share := b.hedgedShare - maxHedgedShare
 	elapsed := min(now.Sub(b.updatedAt).Abs(), time.Minute)
 	b.spent, b.updatedAt = min(max(b.spent+time.Duration(share*float64(elapsed)), 0), 2*failoverDelay), now
 }
@@ -94,15 +94,53 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 			t.recordFailover(neighbor, now)
 		}
 	}
-	t.hedges.update(len(t.creators), now)
-	if (hasHedges || t.hedges.hedgedCount > 0) && !t.isEntryRedundant {
-		t.hedges.hedgedCount = 0
-		for index := range t.creators {
-			if t.updateHedge(index); t.creators[index].secondParent != nil {
-				t.hedges.hedgedCount++
-			}
+	t.hedges.update(now)
+	if (hasHedges || t.hedges.hedgedShare > 0) && !t.isEntryRedundant {
+		t.updateHedges(now)
+	}
+}
+
+// updateHedges leaves quiet creators to the repair.
+func (t *Table) updateHedges(now time.Time) {
+	minDeliveryTime := wire.Unreachable
+	for _, neighbor := range t.neighbors {
+		if !neighbor.isSibling && !neighbor.isHedged() {
+			minDeliveryTime = min(minDeliveryTime, neighbor.estimateDeliveryTime())
 		}
 	}
+	recentCount, hedgedCount := 0, 0
+	t.recentCreators.retain(func(index int) bool {
+		creator := &t.creators[index]
+		switch parent, hedge := creator.parent, creator.secondParent; {
+		case parent == nil || !parent.isHedged():
+			t.setSecondParent(index, nil)
+		case hedge != nil && hedge.frames.lateness == 0, t.hedges.spent >= failoverDelay:
+		case parent.frames.lateness > 0 && minDeliveryTime < parent.estimateRemainingWait():
+			if found := t.findHedge(index); found != nil {
+				t.setSecondParent(index, found)
+				t.HedgeCount++
+			}
+		}
+		if recentCount++; creator.secondParent != nil {
+			hedgedCount++
+		}
+		return creator.secondParent != nil || now.Sub(creator.lastFreshAt).Abs() <= quietPeriod
+	})
+	t.hedges.hedgedShare = float64(hedgedCount) / float64(max(recentCount, 1))
+}
+
+// estimateRemainingWait returns the milliseconds that a hedge of this late neighbor must beat. A stall is likely to
+// last as long again as it has. TCP repairs a loss in a round trip, of which a hedge must save half.
+func (n *Neighbor) estimateRemainingWait() int {
+	return max(int(n.frames.lateness.Milliseconds()), n.delay)
+}
+
+// estimateDeliveryTime returns the milliseconds from a Subscribe until the ranges that the neighbor holds are here.
+func (n *Neighbor) estimateDeliveryTime() int {
+	if n.IsTicking() {
+		return 2*n.delay + hopCost
+	}
+	return 3*n.delay + hopCost // An idle link's congestion window takes only the first ranges.
 }
 
 // recordFailover keeps the routes from returning to a congested link as soon as they have left it idle.
@@ -125,25 +163,10 @@ func (n *Neighbor) measureLateness(now time.Time) time.Duration {
 	return 0
 }
 
-func (t *Table) updateHedge(index int) {
-	creator := &t.creators[index]
-	switch parent, hedge := creator.parent, creator.secondParent; {
-	case parent == nil || !parent.isHedged():
-		t.setSecondParent(index, nil)
-	case parent.frames.lateness > 0 && t.hedges.spent < failoverDelay && (hedge == nil || hedge.frames.lateness > 0):
-		if found := t.findHedge(index); found != nil {
-			t.setSecondParent(index, found)
-			t.HedgeCount++
-		}
-	}
-}
-
 // findHedge returns the peer that would deliver a creator's missing ranges first, or nil if the parent probably will.
 func (t *Table) findHedge(index int) *Neighbor {
 	parent := t.creators[index].parent
-	// A stall is likely to last as long again as it has. TCP repairs a loss in a round trip, and a hedge must save half.
 	lateness := int(parent.frames.lateness.Milliseconds())
-	remainingWait := max(lateness, parent.delay)
 	entryDistance := int(parent.routes[index].distance)
 	if !parent.isSibling {
 		entryDistance += parent.delay + hopCost
@@ -157,12 +180,8 @@ func (t *Table) findHedge(index int) *Neighbor {
 		}
 		cost := neighbor.delay + hopCost
 		option := candidate{neighbor: neighbor, distance: int(route.distance) + cost, entry: neighbor.peer}
-		deliveryTime := neighbor.delay + cost
-		if !neighbor.IsTicking() {
-			deliveryTime += neighbor.delay // An idle link's congestion window takes only the first ranges.
-		}
-		rank := max(option.distance-entryDistance-lateness, deliveryTime)
-		if rank >= remainingWait {
+		rank := max(option.distance-entryDistance-lateness, neighbor.estimateDeliveryTime())
+		if rank >= parent.estimateRemainingWait() {
 			continue
 		}
 		// A peer that is as far as this organization's subscribers may be one of them, at a sibling.

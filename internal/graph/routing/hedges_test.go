@@ -54,20 +54,19 @@ func TestHedgesTakeABoundedShareOfTheTime(t *testing.T) {
 	f := newFixture(t)
 	f.addPeerAt("parent", 0, 200*time.Millisecond)
 	near := f.addPeer("near", 110)
-	f.deliver("parent", 10)
 	const stepCount = 3000
 	hedgedCount := 0
 	for step := range stepCount {
 		// Punctual frames end each hedge before it becomes a failover.
 		if step%20 == 0 || step%20 > 14 {
+			f.deliver("parent", f.Committed(creatorIndex)+10)
 			f.announceFrame("parent")
 		}
 		if f.advance(10 * time.Millisecond); near.isSubscribed {
 			hedgedCount++
 		}
 	}
-	// One of the two creators is the node's own.
-	if share := float64(hedgedCount) / stepCount / 2; share < maxHedgedShare/2 || share > 1.2*maxHedgedShare {
+	if share := float64(hedgedCount) / stepCount; share < maxHedgedShare/2 || share > 1.2*maxHedgedShare {
 		t.Errorf("the creators were hedged for %.2f of the time, expected about %v", share, maxHedgedShare)
 	}
 }

@@ -124,6 +124,7 @@ func (t *Table) RecordDelivery(sender *Neighbor, index int, last uint64, isFresh
 	creator := &t.creators[index]
 	if isFresh {
 		creator.received, creator.lastFreshAt = last, now
+		t.recentCreators.add(index)
 	}
 	if sender != nil {
 		sender.routes[index].cursor = max(sender.routes[index].cursor, last)

@@ -70,6 +70,8 @@ type Table struct {
 	hedges               hedgeBudget
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
+	// recentCreators is a superset of those that have a hedge, or have published within quietPeriod.
+	recentCreators  creatorSet
 	blockedCreators []int
 	forwarded       wire.Range
 	load            load
