@@ -91,17 +91,17 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		hasHedges = hasHedges || neighbor.isHedged()
 		if isSilent := neighbor.isHedged() && now.Sub(frames.hedgedAt) >= failoverDelay; isSilent != neighbor.isSilent {
 			neighbor.isSilent, t.areAllRoutesOutdated = isSilent, true
-			t.recordFailover(neighbor, now)
+			neighbor.recordFailover(now)
 		}
 	}
 	t.hedges.update(now)
 	if (hasHedges || t.hedges.hedgedShare > 0) && !t.isEntryRedundant {
-		t.updateHedges(now)
+		t.hedges.updateSubscriptions(t, now)
 	}
 }
 
-// updateHedges leaves quiet creators to the repair.
-func (t *Table) updateHedges(now time.Time) {
+// updateSubscriptions leaves quiet creators to the repair.
+func (b *hedgeBudget) updateSubscriptions(t *Table, now time.Time) {
 	minDeliveryTime := wire.Unreachable
 	for _, neighbor := range t.neighbors {
 		if !neighbor.isSibling && !neighbor.isHedged() {
@@ -114,9 +114,9 @@ func (t *Table) updateHedges(now time.Time) {
 		switch parent, hedge := creator.parent, creator.secondParent; {
 		case parent == nil || !parent.isHedged():
 			t.setSecondParent(index, nil)
-		case hedge != nil && hedge.frames.lateness == 0, t.hedges.spent >= failoverDelay:
+		case hedge != nil && hedge.frames.lateness == 0, b.spent >= failoverDelay:
 		case parent.frames.lateness > 0 && minDeliveryTime < parent.estimateRemainingWait():
-			if found := t.findHedge(index); found != nil {
+			if found := parent.findHedge(index); found != nil {
 				t.setSecondParent(index, found)
 				t.HedgeCount++
 			}
@@ -126,7 +126,7 @@ func (t *Table) updateHedges(now time.Time) {
 		}
 		return creator.secondParent != nil || now.Sub(creator.lastFreshAt).Abs() <= quietPeriod
 	})
-	t.hedges.hedgedShare = float64(hedgedCount) / float64(max(recentCount, 1))
+	b.hedgedShare = float64(hedgedCount) / float64(max(recentCount, 1))
 }
 
 // estimateRemainingWait returns the milliseconds that a hedge of this late neighbor must beat. A stall is likely to
@@ -144,14 +144,14 @@ func (n *Neighbor) estimateDeliveryTime() int {
 }
 
 // recordFailover keeps the routes from returning to a congested link as soon as they have left it idle.
-func (t *Table) recordFailover(neighbor *Neighbor, now time.Time) {
-	if !neighbor.isSilent {
+func (n *Neighbor) recordFailover(now time.Time) {
+	if !n.isSilent {
 		return
 	}
-	t.FailoverCount++
-	for index := range t.creators {
-		if t.creators[index].parent == neighbor {
-			neighbor.routes[index].recordFailure(now)
+	n.table.FailoverCount++
+	for index := range n.table.creators {
+		if n.table.creators[index].parent == n {
+			n.routes[index].recordFailure(now)
 		}
 	}
 }
@@ -163,16 +163,15 @@ func (n *Neighbor) measureLateness(now time.Time) time.Duration {
 	return 0
 }
 
-// findHedge returns the peer that would deliver a creator's missing ranges first, or nil if the parent probably will.
-func (t *Table) findHedge(index int) *Neighbor {
-	parent := t.creators[index].parent
-	lateness := int(parent.frames.lateness.Milliseconds())
-	entryDistance := int(parent.routes[index].distance)
-	if !parent.isSibling {
-		entryDistance += parent.delay + hopCost
+// findHedge returns the peer that would deliver a creator's missing ranges first, or nil if this parent probably will.
+func (n *Neighbor) findHedge(index int) *Neighbor {
+	lateness := int(n.frames.lateness.Milliseconds())
+	entryDistance := int(n.routes[index].distance)
+	if !n.isSibling {
+		entryDistance += n.delay + hopCost
 	}
 	best, bestRank := noCandidate, 0
-	for _, neighbor := range t.neighbors {
+	for _, neighbor := range n.table.neighbors {
 		route := &neighbor.routes[index]
 		if neighbor.isSibling || neighbor.isHedged() || route.isSubscribed || route.distance == wire.Unreachable ||
 			!neighbor.canServeLive(index) {
@@ -181,14 +180,14 @@ func (t *Table) findHedge(index int) *Neighbor {
 		cost := neighbor.delay + hopCost
 		option := candidate{neighbor: neighbor, distance: int(route.distance) + cost, entry: neighbor.peer}
 		rank := max(option.distance-entryDistance-lateness, neighbor.estimateDeliveryTime())
-		if rank >= parent.estimateRemainingWait() {
+		if rank >= n.estimateRemainingWait() {
 			continue
 		}
 		// A peer that is as far as this organization's subscribers may be one of them, at a sibling.
 		if int(route.distance) >= entryDistance+cost {
 			rank += wire.Unreachable
 		}
-		if best.neighbor == nil || rank < bestRank || rank == bestRank && t.isNearer(index, option, best) {
+		if best.neighbor == nil || rank < bestRank || rank == bestRank && n.table.isNearer(index, option, best) {
 			best, bestRank = option, rank
 		}
 	}
