@@ -162,7 +162,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	watcher.Go(func() {
 		n.cpuLoad.Run(ctx, func() {
 			current := n.instance.Load()
-			adjustProcs(current != nil && current.Replica.IsOverloaded())
+			adjustProcs(current != nil && current.Replica.IsCatchingUp())
 		})
 	})
 	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger, n.monitor.Probe) })

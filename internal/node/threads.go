@@ -29,9 +29,9 @@ const minSinglePSwitchRate = 20_000
 // coreCount is the number of cores that the process may use.
 var coreCount = runtime.GOMAXPROCS(0)
 
-// tuneProcs sets GOMAXPROCS. The result adjusts it to the CPU time that the process has used since its last call. An
-// overloaded node has the second P at any share, since with a fraction of its core it never reaches sparePCPUShare.
-func tuneProcs() (adjust func(isOverloaded bool)) {
+// tuneProcs sets GOMAXPROCS. The result adjusts it to the CPU time that the process has used since its last call. A
+// node that catches up has the second P at any share, since with a fraction of its core it never reaches sparePCPUShare.
+func tuneProcs() (adjust func(isCatchingUp bool)) {
 	if coreCount > 1 {
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(coreCount + min(coreCount, maxSpareProcs))
@@ -41,14 +41,14 @@ func tuneProcs() (adjust func(isOverloaded bool)) {
 	// The start replays logs and rebuilds indexes.
 	setProcCount(2)
 	previousAt, previousCPUTime, previousSwitchCount := time.Now(), readCPUTime(), estimateSwitchCount()
-	return func(isOverloaded bool) {
+	return func(isCatchingUp bool) {
 		now, cpuTime, switchCount := time.Now(), readCPUTime(), estimateSwitchCount()
 		seconds := now.Sub(previousAt).Seconds()
 		share, switchRate := (cpuTime-previousCPUTime).Seconds()/seconds, float64(switchCount-previousSwitchCount)/seconds
 		switch {
-		case share < singlePCPUShare && !isOverloaded || switchRate >= minSinglePSwitchRate:
+		case share < singlePCPUShare && !isCatchingUp || switchRate >= minSinglePSwitchRate:
 			setProcCount(1)
-		case share > sparePCPUShare || isOverloaded:
+		case share > sparePCPUShare || isCatchingUp:
 			setProcCount(2)
 		}
 		previousAt, previousCPUTime, previousSwitchCount = now, cpuTime, switchCount
