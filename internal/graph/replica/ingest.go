@@ -84,21 +84,28 @@ func (in *ingester) admitStaged(now time.Time) {
 	for index := range in.staged {
 		in.yield()
 		staged := &in.staged[index]
-		member := in.getSource(staged).Member
-		if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
-			continue
-		}
-		staged.startedAt = in.loop.Now()
-		if err := in.admit(staged, now); err != nil {
-			in.links.reject(staged.sender, err)
-		}
-		// The creator's quota bounds the ranges that enter the gate, and an honest neighbor relays those.
-		if !staged.isAdmitted {
-			in.links.budget.ChargeSince(member, staged.startedAt)
+		if in.admitAndCharge(staged, now); staged.mayBeForwarded && !staged.isAdmitted && !staged.isDuplicate {
+			staged.sender.neighbor.Retract(staged.creator)
 		}
 	}
 	in.clearStaged()
 	in.earlyDrainCount = 0
+}
+
+func (in *ingester) admitAndCharge(staged *stagedRange, now time.Time) {
+	member := in.getSource(staged).Member
+	if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
+		return
+	}
+	staged.startedAt = in.loop.Now()
+	// A sibling passes a forgery on before it finds it.
+	if err := in.admit(staged, now); err != nil && (staged.sender == nil || !staged.sender.neighbor.TakesUnverified()) {
+		in.links.reject(staged.sender, err)
+	}
+	// The creator's quota bounds the ranges that enter the gate, and an honest neighbor relays those.
+	if !staged.isAdmitted {
+		in.links.budget.ChargeSince(member, staged.startedAt)
+	}
 }
 
 // getSource returns the node that has sent or published a range.
@@ -151,7 +158,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	if err != nil || relation == causal.Gap || signed.First > in.table.Limit(staged.creator) {
 		return nil //nolint:nilerr // A read error is local, and the store has recorded it as damage.
 	}
-	if relation == causal.Duplicate {
+	if staged.isDuplicate = relation == causal.Duplicate; staged.isDuplicate {
 		in.recordDelivery(staged, false, now)
 		return nil
 	}

@@ -11,7 +11,7 @@ const minMergeableCount = 16
 //
 // A joined range waits for the predecessors of all its parts, and ranges that are joined at
 // different sequences can wait for each other without end. So only ranges that commit in this
-// step are joined, and none that a neighbor subscribes to. See journal/slow-nodes.md.
+// step are joined, and none that a subscriber still needs. See journal/slow-nodes.md.
 func (in *ingester) mergeStaged() {
 	if in.successorCount < minMergeableCount {
 		return
@@ -31,7 +31,8 @@ func (in *ingester) mergeStaged() {
 		}
 		index, hasPrevious := lastIndexes[next.creator]
 		if hasPrevious && next.sender != nil && kept[index].sender == next.sender &&
-			next.hashed.Last() <= heads[next.hashed.Creator] && !in.table.HasSubscribers(next.creator) {
+			next.hashed.Last() <= heads[next.hashed.Creator] &&
+			(next.isServed && kept[index].isServed || !in.table.HasSubscribers(next.creator)) {
 			if joined := kept[index].hashed.Join(next.hashed, maxCount); joined != nil {
 				kept[index].hashed = joined
 				continue

@@ -16,12 +16,14 @@ type stagedRange struct {
 	readAt  time.Time
 	// isCopy means that an earlier staged range has the same bytes. This one is needed only if that is dropped.
 	isCopy bool
+	// mayBeForwarded means that siblings may have the range already, and isServed that no other subscriber needs it.
+	mayBeForwarded, isServed bool
 	// isVerified means that the batch has accepted the signature under key.
 	isVerified bool
 	key        block.PublicKey
 	// The sender pays for the time since startedAt unless the range isAdmitted to the gate.
-	startedAt  time.Time
-	isAdmitted bool
+	startedAt               time.Time
+	isAdmitted, isDuplicate bool
 }
 
 // creatorInflow describes the ranges that have arrived of one creator.
@@ -30,6 +32,8 @@ type creatorInflow struct {
 	receivedCount uint64
 	// staged has the staged ranges that have raised the last staged sequence, in order.
 	staged []*block.HashedRange
+	// forwardedID ends the last range that was offered to the siblings unverified.
+	forwardedID block.ID
 	// admittedLast and admittedSignature end the last range that has entered the gate.
 	admittedLast      uint64
 	admittedSignature block.Signature
@@ -84,7 +88,8 @@ func (in *ingester) stageRange(sender *connection, signed *block.Range, now time
 	if sender != nil && signed.Creator == sender.link.Peer().Member {
 		sender.neighbor.RecordOwnRange(creator, signed.Last(), now)
 	}
-	tail, stagedTail := in.gate.Tail(signed.Creator).Sequence, inflow.getStagedTail()
+	tailID := in.gate.Tail(signed.Creator)
+	tail, stagedTail := tailID.Sequence, inflow.getStagedTail()
 	// A node that has fallen behind gets many ranges after a gap, and must not spend its CPU on them.
 	if signed.First-1 > max(tail, stagedTail) {
 		return nil
@@ -102,6 +107,14 @@ func (in *ingester) stageRange(sender *connection, signed *block.Range, now time
 		} else if err != nil {
 			return err
 		}
+	}
+	// Any other range might be dropped without a verification, so its sender could repeat a forgery.
+	parentID := signed.ParentID()
+	isNext := stagedTail == 0 && parentID == tailID || stagedTail == parentID.Sequence && parentID == inflow.forwardedID
+	if sender != nil && isNext && in.table.HasSubscribers(creator) && in.mayForwardEarly(&staged) &&
+		in.hasQuota(staged.hashed) {
+		staged.mayBeForwarded, inflow.forwardedID = true, staged.hashed.LastID()
+		staged.isServed = sender.neighbor.ForwardUnverified(creator, signed)
 	}
 	if signed.Last() > stagedTail {
 		in.successorCount += min(len(inflow.staged), 1)

@@ -63,6 +63,20 @@ func (s *linkSet) drainSiblingSockets() {
 	}
 }
 
+func (s *linkSet) doSiblingsTakeUnverified() bool {
+	return !slices.ContainsFunc(s.open, func(open *connection) bool {
+		return open.neighbor.IsSibling() && !open.neighbor.TakesUnverified()
+	})
+}
+
+func (s *linkSet) flushSiblings() {
+	for _, open := range s.open {
+		if open.neighbor.IsSibling() {
+			open.flush()
+		}
+	}
+}
+
 // hasRecentlyClosedLink reports whether a link has closed and not reopened. Its neighbor will fetch what it misses.
 func (s *linkSet) hasRecentlyClosedLink(now time.Time) bool {
 	// A longer absence may be for good, and its backlog soon exceeds the page cache.

@@ -13,7 +13,7 @@ const (
 	pendingTimeout = 5 * time.Second
 )
 
-// maintainRoutes runs what depends on time. It precedes the frames to the siblings, which carry its subscriptions.
+// maintainRoutes runs what depends on time. It follows the verification, or it would repair what has just arrived.
 func (r *Replica) maintainRoutes(now time.Time) {
 	r.table.Repair(now)
 	if !now.Before(r.nextMaintenance) {

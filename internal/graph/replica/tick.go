@@ -9,7 +9,7 @@ import (
 
 // The three nodes of an organization tick together, in two phases:
 //
-//  1. Each reads its peers, verifies their ranges and sends them to its siblings.
+//  1. Each reads its peers, sends their ranges to its siblings and verifies them.
 //  2. Once its siblings' frames are in, it verifies those, writes to its peers, commits and starts the fsync.
 //
 // A range thus crosses an organization in one tick, and each link carries one packet per tick. Whichever node starts
@@ -181,9 +181,15 @@ func (t *ticker) startTick() {
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
 	t.table.HedgeLateNeighbors(t.lateness > t.pacing.getInterval() || t.receiver.hasUnread, now)
+	isSentUnverified := t.isContinuous && t.links.doSiblingsTakeUnverified()
+	if isSentUnverified {
+		t.sender.sendToLinks(true, &t.tickState, now)
+	}
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
-	if t.isContinuous {
+	if isSentUnverified {
+		t.links.flushSiblings() // There is seldom anything: a subscription, or a range from outside the tree.
+	} else if t.isContinuous {
 		t.sender.sendToLinks(true, &t.tickState, now)
 	}
 	if !t.isContinuous || t.receiver.hasUnread || !t.isSiblingAwaited() {

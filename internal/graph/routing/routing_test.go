@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -31,6 +32,8 @@ type fakeNeighbor struct {
 
 func (n *fakeNeighbor) Peer() network.Peer { return n.peer }
 func (n *fakeNeighbor) IsStandby() bool    { return false }
+
+func (*fakeNeighbor) Version() protocol.Version { return protocol.Current }
 
 func (n *fakeNeighbor) RoundTrip() time.Duration {
 	if n.peer.Member == selfID {

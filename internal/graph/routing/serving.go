@@ -24,12 +24,18 @@ func (t *Table) RecordCommit(index int, last uint64) {
 
 // Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
 // range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.
-func (t *Table) Forward(index int, signed *block.Range) {
+func (t *Table) Forward(index int, signed *block.Range) { t.forward(index, signed, true) }
+
+// forward reports whether every subscriber could take the range.
+func (t *Table) forward(index int, signed *block.Range, isVerified bool) (isComplete bool) {
+	isComplete = true
 	// The buffer saves an allocation per range.
 	t.forwarded.Range = *signed
 	defer func() { t.forwarded.Range.Bodies = nil }()
 	for _, neighbor := range t.creators[index].subscribers {
 		switch route := &neighbor.routes[index]; {
+		case !isVerified && !neighbor.TakesUnverified():
+			isComplete = false
 		case route.cursor >= signed.Last():
 		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
 			neighbor.outbox.Send(&t.forwarded)
@@ -38,6 +44,7 @@ func (t *Table) Forward(index int, signed *block.Range) {
 			neighbor.isLagging = true
 		}
 	}
+	return isComplete
 }
 
 // HasSubscribers reports whether a neighbor takes a creator from this node.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
@@ -53,7 +54,7 @@ func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
 	f.expectSubscriptions()
 	runWithDelay(slowDelay, 2*starvationRetention)
 	f.expectSubscriptions()
-	f.SetProgress(1, 10, 10)
+	f.SetProgress(creatorIndex, 10, 10)
 	runWithDelay(slowDelay, 2*starvationRetention)
 	f.expectSubscriptions("parent")
 }
@@ -72,5 +73,22 @@ func TestSlowNodeToleratesTheLeadThatItsQueuesExplain(t *testing.T) {
 		if f.SelectParents(f.now); f.IsLiveSuspended() != expected {
 			t.Errorf("with a delay of %v, IsLiveSuspended is %t, expected %t", delay, !expected, expected)
 		}
+	}
+}
+
+func TestRetractedRangeIsForwardedAgain(t *testing.T) {
+	f := newFixture(t)
+	parent := f.addPeer("parent", 30)
+	f.deliver("parent", 10)
+	sibling := f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
+	f.receive("sibling", &wire.Subscribe{Creator: creatorIndex, After: 10})
+	signed := &block.Range{First: 11, Count: 10}
+	parent.ForwardUnverified(creatorIndex, signed)
+	if f.Forward(creatorIndex, signed); len(sibling.sentLasts) != 1 {
+		t.Fatalf("the sibling got %d copies of a verified range, expected 1", len(sibling.sentLasts))
+	}
+	parent.Retract(creatorIndex)
+	if f.Forward(creatorIndex, signed); len(sibling.sentLasts) != 2 {
+		t.Error("the sibling did not get the range that replaces a forgery")
 	}
 }

@@ -139,7 +139,8 @@ type Subscribe struct {
 // Unsubscribe ends a subscription.
 type Unsubscribe struct{ Creator int }
 
-// Range carries one signed range that the sender has verified. Only a Progress says that it is committed.
+// Range carries one signed range that the sender has verified, unless it is a sibling of version 5. Only a Progress
+// says that it is committed.
 type Range struct{ Range block.Range }
 
 // Conflict answers a Heads entry that differs from the sender's block at the
