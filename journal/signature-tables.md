@@ -24,7 +24,8 @@ multiplication that is 6 to 8 µs, beside 134 cache lines from memory and 1.5 µ
 | 7, 12 | 222 | 16.1 | 13.0 |
 | 8, 13 | 384 | 14.7 | 11.9 |
 
-The product has **6 and 11 bits with four limbs**: 12.8 to 13.9 µs against 20.4 to 23.3 in `BenchmarkVerify`, four runs with 300 keys, which take 40 MiB.
+With **four limbs**, 6 and 11 bits took 12.8 to 13.9 µs against 20.4 to 23.3 in `BenchmarkVerify` (four runs, 300 keys). On one-core VMs they took signatures from 91 to
+66 ms per second, nearly all of it arithmetic. So the product has 12 bits for the base point, and the widest window of 6 to 8 bits with which all members fit 72 MiB.
 
 - **Three field operations are our own Go code.** The library's arithmetic gave only half of the gain. Everything else, the tables' contents and the final
   comparison included, is the library's. An error in them would reject a valid signature, which the batch equation then accepts. It could accept an invalid one only if a signer

@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// A signature takes 24 entries of the base point's table (2.3 MiB), and 43 of its key's (129 KiB).
-	baseWindowBits, keyWindowBits = 11, 6
+	// A signature takes 22 entries of the base point's table (4 MiB), and 43 to 32 of its key's (129 to 384 KiB).
+	baseWindowBits                     = 12
+	minKeyWindowBits, maxKeyWindowBits = 6, 8
 	// maxTableBytes bounds the tables of all keys.
-	maxTableBytes = 64 << 20
+	maxTableBytes = 72 << 20
 	// minValidCount signatures precede a key's table.
 	minValidCount = 16
-	// A table takes as long as 30 signatures, so one per checksPerTable lengthens no step by more than half.
-	checksPerTable = 64
+	// Each check allows for building entriesPerCheck entries, which take about as long as it does.
+	entriesPerCheck = 32
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
@@ -34,10 +35,11 @@ const (
 
 // Verifier implements block.Verifier.
 type Verifier struct {
-	networkID block.Hash
-	fallback  block.Verifier
-	baseTable table
-	batches   sync.Pool // of *batch
+	networkID     block.Hash
+	fallback      block.Verifier
+	baseTable     table
+	keyWindowBits int
+	batches       sync.Pool // of *batch
 	// checkCount is the clock of keyTable.usedAt.
 	checkCount atomic.Uint64
 
@@ -62,13 +64,24 @@ func NewVerifier(members *roster.Roster) (block.Verifier, error) {
 	if members.Settings().SignatureRule != block.RuleZIP215 {
 		return members.Verifier(), nil
 	}
-	return newVerifier(members.NetworkID(), members.Verifier(), maxTableBytes/entryBytes/countEntries(keyWindowBits))
+	windowBits := maxKeyWindowBits
+	for windowBits > minKeyWindowBits && countTables(windowBits) < len(members.Members()) {
+		windowBits--
+	}
+	return newVerifier(members.NetworkID(), members.Verifier(), windowBits, countTables(windowBits))
 }
 
-func newVerifier(networkID block.Hash, fallback block.Verifier, maxTableCount int) (_ *Verifier, err error) {
+func countTables(windowBits int) int { return maxTableBytes / entryBytes / countEntries(windowBits) }
+
+func newVerifier(
+	networkID block.Hash,
+	fallback block.Verifier,
+	keyWindowBits, maxTableCount int,
+) (_ *Verifier, err error) {
 	v := &Verifier{
-		networkID: networkID, fallback: fallback, batches: sync.Pool{New: func() any { return new(batch) }},
-		tables: map[block.PublicKey]*keyTable{}, validCounts: map[block.PublicKey]int{},
+		networkID: networkID, fallback: fallback, keyWindowBits: keyWindowBits,
+		batches: sync.Pool{New: func() any { return new(batch) }},
+		tables:  map[block.PublicKey]*keyTable{}, validCounts: map[block.PublicKey]int{},
 	}
 	v.unused, err = mapEntries(v, countEntries(baseWindowBits)+maxTableCount*countEntries(keyWindowBits))
 	if err != nil {
@@ -127,7 +140,7 @@ func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results [
 	if len(v.validCounts) >= maxCandidateCount {
 		clear(v.validCounts)
 	}
-	checkCount := v.checkCount.Load()
+	checkCount, checksPerTable := v.checkCount.Load(), uint64(countEntries(v.keyWindowBits)/entriesPerCheck)
 	v.paidCount = max(v.paidCount, checkCount-min(checkCount, uint64(len(checks))+checksPerTable))
 	for index, isValid := range results {
 		key := checks[index].Key
@@ -149,7 +162,7 @@ func (v *Verifier) buildTable(key block.PublicKey) {
 	}
 	built := &keyTable{}
 	if len(v.unused) > 0 {
-		built.table = v.takeTable(keyWindowBits)
+		built.table = v.takeTable(v.keyWindowBits)
 	} else if built = v.removeIdleTable(); built == nil {
 		return
 	}

@@ -29,9 +29,9 @@ func signChecks(keyCount, checkCount int) []block.SignatureCheck {
 }
 
 // newTestVerifier returns a verifier with a table for each valid key of checks.
-func newTestVerifier(t testing.TB, maxTableCount int, checks []block.SignatureCheck) *Verifier {
+func newTestVerifier(t testing.TB, windowBits, maxTableCount int, checks []block.SignatureCheck) *Verifier {
 	t.Helper()
-	v, err := newVerifier(block.Hash{}, block.NewVerifier(block.Hash{}, block.RuleZIP215), maxTableCount)
+	v, err := newVerifier(block.Hash{}, block.NewVerifier(block.Hash{}, block.RuleZIP215), windowBits, maxTableCount)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,8 +50,10 @@ func TestTableAgreesWithStandardLibraryOnEveryFlippedBit(t *testing.T) {
 		checks[2*bit].Signature[bit/8] ^= 1 << (bit % 8)
 	}
 	expected := block.NewVerifier(block.Hash{}, block.RuleCofactorless).Verify(checks)
-	if actual := newTestVerifier(t, 3, checks).verifyWithTables(checks); !slices.Equal(actual, expected) {
-		t.Errorf("results are %v, expected %v", actual, expected)
+	for windowBits := minKeyWindowBits; windowBits <= maxKeyWindowBits; windowBits++ {
+		if actual := newTestVerifier(t, windowBits, 3, checks).verifyWithTables(checks); !slices.Equal(actual, expected) {
+			t.Errorf("with %d bits, the results are %v, expected %v", windowBits, actual, expected)
+		}
 	}
 }
 
@@ -73,7 +75,7 @@ func TestVerifierGivesTheResultOfEachEdgeCaseVector(t *testing.T) {
 		sequence := binary.BigEndian.Uint64(message[len(message)-len(block.Hash{})-8:])
 		checks[index] = block.SignatureCheck{Key: vector.Key, Signature: vector.Signature, ID: block.ID{Sequence: sequence}}
 	}
-	v := newTestVerifier(t, len(checks), checks)
+	v := newTestVerifier(t, minKeyWindowBits, len(checks), checks)
 	tableResults, results := v.verifyWithTables(checks), v.Verify(checks)
 	for index, vector := range vectors {
 		if tableResults[index] != vector.Cofactorless || results[index] != vector.ZIP215 {
@@ -85,11 +87,11 @@ func TestVerifierGivesTheResultOfEachEdgeCaseVector(t *testing.T) {
 
 func TestOnlyValidSignaturesEarnATableAndOnlyAnIdleTableIsReplaced(t *testing.T) {
 	checks := signChecks(2, 2)
-	v, forged := newTestVerifier(t, 1, nil), checks[0]
+	v, forged := newTestVerifier(t, minKeyWindowBits, 1, nil), checks[0]
 	forged.ID.Sequence++
 	expectTables := func(check block.SignatureCheck, count int, expected ...bool) {
 		t.Helper()
-		v.checkCount.Add(checksPerTable)
+		v.checkCount.Add(uint64(countEntries(minKeyWindowBits)))
 		v.Verify(slices.Repeat([]block.SignatureCheck{check}, count))
 		if actual := v.verifyWithTables(checks); !slices.Equal(actual, expected) {
 			t.Fatalf("the tables accept %v, expected %v", actual, expected)
@@ -106,7 +108,7 @@ func TestOnlyValidSignaturesEarnATableAndOnlyAnIdleTableIsReplaced(t *testing.T)
 func TestConcurrentCallsBuildTablesAndAgree(t *testing.T) {
 	checks := signChecks(4, 2*minValidCount)
 	checks[5].ID.Sequence++
-	v := newTestVerifier(t, 3, nil)
+	v := newTestVerifier(t, minKeyWindowBits, 3, nil)
 	expected := v.fallback.Verify(checks)
 	var callers sync.WaitGroup
 	for range 4 {
@@ -126,7 +128,7 @@ func TestConcurrentCallsBuildTablesAndAgree(t *testing.T) {
 func BenchmarkVerify(b *testing.B) {
 	const keyCount, batchLength = 300, 30
 	checks, otherMemory := signChecks(keyCount, 10*keyCount), make([]byte, 48<<20)
-	v := newTestVerifier(b, keyCount, checks)
+	v := newTestVerifier(b, 7, keyCount, checks)
 	for name, verifier := range map[string]block.Verifier{"tables": v, "batch": v.fallback} {
 		verifier.Verify(checks)
 		b.Run(name, func(b *testing.B) {
@@ -145,7 +147,7 @@ func BenchmarkVerify(b *testing.B) {
 
 func BenchmarkBuildTable(b *testing.B) {
 	checks := signChecks(1, 1)
-	v := newTestVerifier(b, 1, checks)
+	v := newTestVerifier(b, 7, 1, checks)
 	for b.Loop() {
 		v.tables[checks[0].Key].fill(edwards25519.NewGeneratorPoint())
 	}
