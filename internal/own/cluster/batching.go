@@ -48,16 +48,6 @@ type timedProposal struct {
 	isDeferred bool
 }
 
-// SelectFastSibling returns the sibling to ask first when one answer suffices, or NoNode, and how long to wait before
-// asking the other too.
-func (n *Node) SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration) {
-	nodeIndex = NoNode
-	if fast := n.batcher.getFastFollower(); fast != nil {
-		nodeIndex = fast.nodeIndex
-	}
-	return nodeIndex, n.batcher.getHedgeDelay()
-}
-
 // getFastFollower returns the follower that is not batched while the other is, or nil.
 func (b *batcher) getFastFollower() *sibling {
 	if b.batchedFollower == nil {
@@ -159,13 +149,6 @@ func (b *batcher) recordProgress() {
 	})
 	if len(b.proposals) < watchedCount && b.cancelHedge != nil {
 		b.watchNextProposal()
-	}
-}
-
-// SendDeferred is Send for a message that waits for the next packet to the sibling, at the latest until a heartbeat.
-func (n *Node) SendDeferred(nodeIndex int, message clusterwire.Message) {
-	if peer := n.siblings.get(nodeIndex); peer.isAdmitted {
-		peer.outgoing.Add(message)
 	}
 }
 

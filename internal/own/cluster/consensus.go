@@ -51,8 +51,7 @@ type consensus struct {
 	isLastWriteHanging bool
 	hangEndTick        uint64
 
-	lastStageID uint64
-	syncCount   uint64
+	syncCount uint64
 	// writeLatency is the smoothed time of a write, including the wait for a thread.
 	writeLatency time.Duration
 }

@@ -127,7 +127,7 @@ func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
 	}
 	// Only the current process may put a new certificate into use.
 	if f.hasCurrentIncarnation(peer) {
-		f.record.addCertificate(peer.nodeIndex, peer.link.Generation(), peer.link.Certificate())
+		f.record.addCertificate(peer.nodeIndex, peer.generation, peer.link.Certificate())
 	}
 	return nil
 }
@@ -143,7 +143,7 @@ func (f *fence) getProvenGeneration(nodeIndex int) uint64 {
 
 func (f *fence) hasCurrentCertificate(peer *sibling) bool {
 	claimed := peer.hello.Incarnations[peer.nodeIndex].Generation
-	return peer.link.Generation() >= max(f.record.Generations[peer.nodeIndex], claimed)
+	return peer.generation >= max(f.record.Generations[peer.nodeIndex], claimed)
 }
 
 func (f *fence) hasCurrentIncarnation(peer *sibling) bool {

@@ -18,15 +18,22 @@ import (
 // ErrSiblingNotUpgraded reports a sibling that is absent, or runs an earlier version than the one to finalize.
 var ErrSiblingNotUpgraded = errors.New("all three nodes must run this release and be linked")
 
+// Finalizer runs the finalization.
+type Finalizer struct {
+	options   *Options
+	siblings  siblings
+	closeLink func(*sibling, error)
+}
+
 // finalizationReports are the latest that were sent and received on one link.
 type finalizationReports struct{ sent, received clusterwire.Finalization }
 
 // Finalize begins the finalization of protocol.Current.
-func (n *Node) Finalize() error {
-	if n.IsFinalizedEverywhere() {
+func (f *Finalizer) Finalize() error {
+	if f.IsFinalizedEverywhere() {
 		return nil
 	}
-	for _, peer := range n.siblings {
+	for _, peer := range f.siblings {
 		if peer.link != nil && peer.link.Version() < protocol.Current {
 			return fmt.Errorf("%w: node %d has protocol version %d, expected %d",
 				ErrSiblingNotUpgraded, peer.nodeIndex, peer.link.Version(), protocol.Current)
@@ -35,63 +42,63 @@ func (n *Node) Finalize() error {
 			return fmt.Errorf("%w: node %d is unreachable", ErrSiblingNotUpgraded, peer.nodeIndex)
 		}
 	}
-	n.adoptVersion(protocol.Current)
+	f.adoptVersion(protocol.Current)
 	return nil
 }
 
 // IsFinalizedEverywhere reports whether this node and both linked siblings have stored protocol.Current.
-func (n *Node) IsFinalizedEverywhere() bool {
-	_, lowest := n.options.Log.GetFinalized()
-	for _, peer := range n.siblings {
+func (f *Finalizer) IsFinalizedEverywhere() bool {
+	_, lowest := f.options.Log.GetFinalized()
+	for _, peer := range f.siblings {
 		lowest = min(lowest, peer.finalization.received.DurableVersion)
 	}
 	return lowest >= protocol.Current
 }
 
-func (n *Node) adoptVersion(version protocol.Version) {
-	if requested, _ := n.options.Log.GetFinalized(); version <= requested {
+func (f *Finalizer) adoptVersion(version protocol.Version) {
+	if requested, _ := f.options.Log.GetFinalized(); version <= requested {
 		return
 	}
-	n.options.Logger.Info("the upgrade is finalized, so this node can no longer be downgraded", "version", version)
-	n.options.Log.Finalize(version)
-	for _, peer := range n.siblings {
+	f.options.Logger.Info("the upgrade is finalized, so this node can no longer be downgraded", "version", version)
+	f.options.Log.Finalize(version)
+	for _, peer := range f.siblings {
 		if peer.link == nil {
 			continue
 		}
-		if err := n.checkLinkVersion(peer.link.Version()); err != nil {
-			n.closeLink(peer, err)
+		if err := f.checkLinkVersion(peer.link.Version()); err != nil {
+			f.closeLink(peer, err)
 		}
 	}
-	n.reportFinalization()
+	f.reportFinalization()
 }
 
-func (n *Node) checkLinkVersion(version protocol.Version) error {
-	if requested, _ := n.options.Log.GetFinalized(); version < requested {
+func (f *Finalizer) checkLinkVersion(version protocol.Version) error {
+	if requested, _ := f.options.Log.GetFinalized(); version < requested {
 		return fmt.Errorf("the sibling has protocol version %d, and the organization has finalized version %d; upgrade it",
 			version, requested)
 	}
 	return nil
 }
 
-func (n *Node) handleFinalization(peer *sibling, message *clusterwire.Finalization) {
+func (f *Finalizer) handleFinalization(peer *sibling, message *clusterwire.Finalization) {
 	peer.finalization.received = *message
 	if peer.isAdmitted {
-		n.adoptVersion(message.Version)
+		f.adoptVersion(message.Version)
 	}
 }
 
 // reportFinalization publishes each change to the siblings and to the other components.
-func (n *Node) reportFinalization() {
-	requested, durable := n.options.Log.GetFinalized()
+func (f *Finalizer) reportFinalization() {
+	requested, durable := f.options.Log.GetFinalized()
 	if requested == protocol.Previous {
 		return
 	}
 	report := clusterwire.Finalization{Version: requested, DurableVersion: durable}
-	for _, peer := range n.siblings {
+	for _, peer := range f.siblings {
 		if peer.isAdmitted && peer.finalization.sent != report {
 			peer.finalization.sent = report
 			peer.send(new(report))
 		}
 	}
-	n.options.Finalized.Raise(durable)
+	f.options.Finalized.Raise(durable)
 }

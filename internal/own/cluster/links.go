@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -30,9 +29,11 @@ type sibling struct {
 
 // connection is the state that ends with a link. The zero value means that there is none.
 type connection struct {
-	link     certifiedLink
-	outgoing clusterwire.FrameWriter
-	incoming clusterwire.FrameReader
+	link certifiedLink
+	// generation is that of the link's certificate.
+	generation uint64
+	outgoing   clusterwire.FrameWriter
+	incoming   clusterwire.FrameReader
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
 	// hasSentHello is set once this node has sent a hello, and hello is the latest that it has received.
@@ -113,31 +114,6 @@ func (peer *sibling) send(message clusterwire.Message) {
 	}
 }
 
-// SiblingIndexes returns the node indexes of the two siblings.
-func (n *Node) SiblingIndexes() [network.NodeCount - 1]int {
-	return [...]int{n.siblings[0].nodeIndex, n.siblings[1].nodeIndex}
-}
-
-// IsLinked reports whether a sibling is admitted on an open link.
-func (n *Node) IsLinked(nodeIndex int) bool { return n.siblings.get(nodeIndex).isAdmitted }
-
-// GetLinkVersion returns the protocol version of the link to a sibling, or 0 without a link.
-func (n *Node) GetLinkVersion(nodeIndex int) protocol.Version {
-	return n.siblings.get(nodeIndex).outgoing.Version
-}
-
-// Send queues a message to a sibling. It is lost if the link is down, or if its version lacks the message.
-func (n *Node) Send(nodeIndex int, message clusterwire.Message) {
-	n.siblings.get(nodeIndex).send(message)
-}
-
-// Broadcast is Send to both siblings.
-func (n *Node) Broadcast(message clusterwire.Message) {
-	for _, peer := range n.siblings {
-		peer.send(message)
-	}
-}
-
 // HandleOpen implements network.Handler.
 func (n *Node) HandleOpen(link network.Link) {
 	peer := n.siblings.get(link.Peer().NodeIndex)
@@ -153,11 +129,11 @@ func (n *Node) HandleOpen(link network.Link) {
 			return nil
 		}
 		n.dropLink(peer)
-		if err := n.checkLinkVersion(link.Version()); err != nil {
+		if err := n.Upgrade.checkLinkVersion(link.Version()); err != nil {
 			link.Close(err)
 			return nil
 		}
-		peer.link = certified
+		peer.link, peer.generation = certified, certified.Generation()
 		peer.outgoing.Version, peer.incoming.Version = link.Version(), link.Version()
 		n.fence.announce()
 		return nil
@@ -213,8 +189,8 @@ func (n *Node) dropLink(peer *sibling) {
 
 func (n *Node) startSession(peer *sibling) {
 	peer.session = session{isAdmitted: true}
-	n.adoptVersion(peer.finalization.received.Version)
-	n.reportFinalization()
+	n.Upgrade.adoptVersion(peer.finalization.received.Version)
+	n.Upgrade.reportFinalization()
 	n.recovery.query(peer)
 	n.verifier.querySiblings()
 	if n.consensus.isStarted() {

@@ -253,7 +253,7 @@ func (n *Node) advanceMembership() error {
 		}
 	}
 	if m.ID != (clusterid.ID{}) {
-		n.adoptVersion(protocol.V5)
+		n.Upgrade.adoptVersion(protocol.V5)
 	}
 	return nil
 }

@@ -32,7 +32,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -66,7 +65,7 @@ type Application interface {
 	MayApply() bool
 	// Apply applies the next committed entries.
 	Apply(entries []*raftpb.Entry) error
-	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback. It reports whether a
+	// ProposeEntries is the moment to call Replicator.Propose, so that one write covers a whole callback. It reports whether a
 	// further call may propose more.
 	ProposeEntries() (hasMore bool, _ error)
 	// AdmitStorage reports whether a follower has disk space for an entry that extends its log. leaderTerm and
@@ -142,6 +141,10 @@ type Counters struct {
 
 // Node is one of the three nodes, and the network.Handler of the cluster channel.
 type Node struct {
+	Messages *Messenger
+	Entries  *Replicator
+	Upgrade  *Finalizer
+
 	options   *Options
 	siblings  siblings
 	consensus *consensus
@@ -156,7 +159,7 @@ type Node struct {
 	progress  *progressExchange
 	lag       *lagMonitor
 	barriers  *barriers
-	pacer     *pacer
+	receiver  *raftReceiver
 	batcher   *batcher
 	balancer  *balancer
 	verifier  *linkVerifier
@@ -217,8 +220,17 @@ func Open(options Options) (*Node, error) {
 		batcher:   n.batcher,
 	}
 	n.lag = &lagMonitor{executor: options.Executor, barriers: n.barriers, election: n.election, isLagging: true}
-	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election, abdicate: n.abdicate}
+	n.receiver = &raftReceiver{
+		Options: n.options, consensus: n.consensus, election: n.election, balancer: n.balancer, sites: n.sites,
+		exclude: n.exclude,
+	}
+	n.Messages = &Messenger{siblings: n.siblings, batcher: n.batcher}
+	n.Entries = &Replicator{
+		options: n.options, siblings: n.siblings, consensus: n.consensus, batcher: n.batcher,
+		pacer: pacer{executor: options.Executor},
+	}
+	n.Upgrade = &Finalizer{options: n.options, siblings: n.siblings, closeLink: n.closeLink}
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.recovery.holdGraph()
@@ -232,7 +244,7 @@ func Open(options Options) (*Node, error) {
 
 // Start begins the node's recovery. It must be the Executor's first callback.
 func (n *Node) Start() error {
-	if err := n.truncateIfDue(); err != nil {
+	if err := n.options.Process.truncateIfDue(n.options.Log, n.options.Self.NodeIndex); err != nil {
 		return err
 	}
 	memory := &n.options.Process.memory
@@ -417,7 +429,7 @@ func (n *Node) Advance() error {
 	if err := n.advanceMembership(); err != nil {
 		return err
 	}
-	n.reportFinalization()
+	n.Upgrade.reportFinalization()
 	n.pairing.answerReleaseQueries()
 	n.reportExcludedSiblings()
 	n.record.startWrite()
@@ -490,7 +502,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return n.handleHello(peer, hello)
 	}
 	if report, isReport := message.(*clusterwire.Finalization); isReport {
-		n.handleFinalization(peer, report)
+		n.Upgrade.handleFinalization(peer, report)
 		return nil
 	}
 	if probe, isProbe := message.(*clusterwire.PathProbe); isProbe {
@@ -501,7 +513,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return nil
 	}
 	if content, isContent := message.(*clusterwire.StagedContent); isContent {
-		return n.handleStagedContent(peer, content)
+		return n.receiver.handleStagedContent(peer, content)
 	}
 	if !peer.isAdmitted {
 		return nil
@@ -547,7 +559,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	}
 	switch message := message.(type) {
 	case *clusterwire.Raft:
-		return n.handleRaftMessage(peer, message.Message)
+		return n.receiver.handleRaftMessage(peer, message.Message)
 	case *clusterwire.AppendRefusal:
 		return n.election.handleAppendRefusal(peer, message)
 	case *clusterwire.Progress:
@@ -572,95 +584,6 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)
 	}
 	return nil
-}
-
-func (n *Node) handleRaftMessage(peer *sibling, message *raftpb.Message) error {
-	if err := n.consensus.validateMessage(peer, message); err != nil {
-		return fmt.Errorf("%w: Raft message %s: %w", ErrInvalidMessage, message.GetType(), err)
-	}
-	isAdmitted, err := n.admitRaftMessage(peer, message)
-	if !isAdmitted || err != nil {
-		return err
-	}
-	wasLeader := n.IsLeader()
-	n.consensus.step(message)
-	// The handlers of the next message rely on the mirrored state and the log.
-	if err := n.consensus.processReady(); err != nil {
-		return err
-	}
-	if wasLeader && !n.IsLeader() && message.GetType() == raftpb.MsgAppResp {
-		// A recovering node has raised the term, and nobody else is campaigning.
-		n.election.startCampaign()
-	}
-	return nil
-}
-
-// admitRaftMessage updates the timers for a valid message, and reports whether the library should see it.
-func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, error) {
-	isCurrent := message.GetTerm() >= n.consensus.term
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		if !isCurrent {
-			break
-		}
-		hasConflict, err := n.consensus.conflictsWithCommitted(message)
-		if err != nil {
-			return false, err
-		}
-		if hasConflict {
-			const format = "leader %d lacks entries that this node has committed; wipe this node's own chain after saving it"
-			n.exclude(fmt.Sprintf(format, peer.nodeIndex))
-			return false, nil
-		}
-		n.election.recordLeaderContact(peer)
-		return n.trimToStorable(message), nil
-	case raftpb.MsgHeartbeat:
-		if !isCurrent {
-			break
-		}
-		if message.GetCommit() > n.options.Log.Last().Index {
-			// After an override, the leader can count on entries that this node has lost.
-			n.consensus.raiseTerm(peer, message.GetTerm()+1)
-			return false, nil
-		}
-		n.election.recordLeaderContact(peer)
-		n.balancer.sendReport(peer)
-	case raftpb.MsgHeartbeatResp:
-		peer.follower.appends.isProbeDue = true
-		n.consensus.probeHeldEntries(peer)
-		n.election.recordFollowerContact()
-	case raftpb.MsgAppResp:
-		n.election.recordFollowerContact()
-		err := n.consensus.releaseHeldEntries(message)
-		return n.sites.admitResponse(peer, message), err
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return n.election.admitVoteRequest(message), nil
-	case raftpb.MsgPreVoteResp:
-		return n.election.admitPreVote(message), nil
-	case raftpb.MsgTimeoutNow:
-		n.balancer.cost.recordTakeover()
-		return n.election.mayCampaign(), nil
-	default:
-	}
-	return true, nil
-}
-
-// trimToStorable cuts an append message before the first entry that the disk has no space for, so that the node
-// acknowledges nothing that it lacks. It reports false for a message that then adds and commits nothing: the leader
-// would repeat it at once after a response, and does so with its next heartbeat without one.
-func (n *Node) trimToStorable(message *raftpb.Message) bool {
-	lastIndex := n.options.Log.Last().Index
-	if message.GetIndex() > lastIndex {
-		return true // The library rejects it.
-	}
-	for i, entry := range message.GetEntries() {
-		if entry.GetIndex() > lastIndex &&
-			!n.options.Application.AdmitStorage(entry, message.GetTerm(), message.GetCommit()) {
-			message.Entries = message.GetEntries()[:i]
-			return i > 0 || min(message.GetIndex(), message.GetCommit()) > n.consensus.commit
-		}
-	}
-	return true
 }
 
 func (n *Node) exclude(reason string) {

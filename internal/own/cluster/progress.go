@@ -26,21 +26,11 @@ type progressExchange struct {
 	announcedIndex uint64
 }
 
-// AnnounceEntry makes the leader report progress to a follower at once, until the entry at index is committed.
-func (n *Node) AnnounceEntry(nodeIndex int, index uint64) {
-	n.siblings.get(nodeIndex).follower.await(index)
-}
-
 func (f *followerState) await(index uint64) {
 	if f.awaitedIndex <= max(f.sentProgress.DurableIndex, f.sentProgress.CommitIndex) || index < f.firstAwaitedIndex {
 		f.firstAwaitedIndex = index
 	}
 	f.awaitedIndex = max(f.awaitedIndex, index)
-}
-
-// GetAwaitedIndex returns the last entry that a request at a follower of this node has waited for, or 0.
-func (n *Node) GetAwaitedIndex(nodeIndex int) uint64 {
-	return n.siblings.get(nodeIndex).follower.awaitedIndex
 }
 
 // send spends a packet only on a follower whose request waits for the progress.

@@ -52,14 +52,8 @@ func (o *outgoingStages) hasRoom(byteCount int) bool {
 	return byteCount <= maxStagedBytes
 }
 
-// MaySendBulk reports whether the link to a sibling takes SendBulk for a message with byteCount bytes of data.
-func (n *Node) MaySendBulk(nodeIndex, byteCount int) bool {
-	return n.IsLinked(nodeIndex) && n.GetLinkVersion(nodeIndex) >= protocol.V5 && byteCount <= clusterwire.MaxBulkBytes
-}
-
-// SendBulk is Send on the lane that the messages of Send pass.
-func (n *Node) SendBulk(nodeIndex int, message clusterwire.Message) {
-	n.siblings.get(nodeIndex).sendBulk(clusterwire.EncodeBulkFrame(message))
+func (peer *sibling) takesBulk(byteCount int) bool {
+	return peer.isAdmitted && peer.outgoing.Version >= protocol.V5 && byteCount <= clusterwire.MaxBulkBytes
 }
 
 func (peer *sibling) sendBulk(frame []byte) {
@@ -72,17 +66,17 @@ func (peer *sibling) sendBulk(frame []byte) {
 
 // StageContent sends the concatenation of parts to the followers that take it, and returns its ID for Propose or
 // DiscardStaged. It returns 0 if those followers have no room for it yet.
-func (n *Node) StageContent(parts [][]byte) (id uint64) {
+func (r *Replicator) StageContent(parts [][]byte) (id uint64) {
 	byteCount := 0
 	for _, part := range parts {
 		byteCount += len(part)
 	}
 	var receivers []*sibling
 	isAnyFull := false
-	for _, peer := range n.siblings {
+	for _, peer := range r.siblings {
 		switch {
-		case !n.MaySendBulk(peer.nodeIndex, byteCount) || n.record.excludes(peer) ||
-			n.consensus.getProgress(peer).State != tracker.StateReplicate:
+		case !peer.takesBulk(byteCount) || r.consensus.record.excludes(peer) ||
+			r.consensus.getProgress(peer).State != tracker.StateReplicate:
 		case peer.follower.staging.hasRoom(byteCount):
 			receivers = append(receivers, peer)
 		default:
@@ -92,14 +86,14 @@ func (n *Node) StageContent(parts [][]byte) (id uint64) {
 	if len(receivers) == 0 && isAnyFull {
 		return 0
 	}
-	n.consensus.lastStageID++
-	id = n.consensus.lastStageID
+	r.lastStageID++
+	id = r.lastStageID
 	if len(receivers) > 0 {
 		content := parts[0]
 		if len(parts) > 1 {
 			content = bytes.Join(parts, nil)
 		}
-		frame := clusterwire.EncodeBulkFrame(&clusterwire.StagedContent{Term: n.consensus.term, ID: id, Data: content})
+		frame := clusterwire.EncodeBulkFrame(&clusterwire.StagedContent{Term: r.consensus.term, ID: id, Data: content})
 		for _, peer := range receivers {
 			peer.follower.staging.stages = append(peer.follower.staging.stages, stage{id: id, byteCount: byteCount})
 			peer.sendBulk(frame)
@@ -109,9 +103,9 @@ func (n *Node) StageContent(parts [][]byte) (id uint64) {
 }
 
 // IsStaged reports that a follower has the content, or that none will get it before its entry.
-func (n *Node) IsStaged(id uint64) bool {
+func (r *Replicator) IsStaged(id uint64) bool {
 	isUnderWay := false
-	for _, peer := range n.siblings {
+	for _, peer := range r.siblings {
 		if position := peer.follower.staging.find(id); position >= 0 {
 			if peer.follower.staging.stages[position].isReceived {
 				return true
@@ -132,11 +126,11 @@ func (all siblings) bindStage(id, index uint64) {
 }
 
 // DiscardStaged frees a content that will have no entry.
-func (n *Node) DiscardStaged(id uint64) {
-	for _, peer := range n.siblings {
+func (r *Replicator) DiscardStaged(id uint64) {
+	for _, peer := range r.siblings {
 		if position := peer.follower.staging.find(id); position >= 0 {
 			peer.follower.staging.stages = slices.Delete(peer.follower.staging.stages, position, position+1)
-			n.SendBulk(peer.nodeIndex, &clusterwire.StagedContent{Term: n.consensus.term, ID: id})
+			peer.sendBulk(clusterwire.EncodeBulkFrame(&clusterwire.StagedContent{Term: r.consensus.term, ID: id}))
 		}
 	}
 }
@@ -167,12 +161,12 @@ func (o *outgoingStages) removeContents(message *raftpb.Message) (ids []uint64) 
 }
 
 // handleStagedContent answers whatever the node's state, since the leader holds back its entries until then.
-func (n *Node) handleStagedContent(peer *sibling, content *clusterwire.StagedContent) error {
+func (r *raftReceiver) handleStagedContent(peer *sibling, content *clusterwire.StagedContent) error {
 	peer.outgoing.Add(&clusterwire.StagingReceipt{ID: content.ID})
 	peer.isFlushDue = true
 	held := &peer.staged
 	held.take(content.ID)
-	if len(content.Data) == 0 || !peer.isAdmitted || content.Term != n.consensus.term {
+	if len(content.Data) == 0 || !peer.isAdmitted || content.Term != r.consensus.term {
 		return nil
 	}
 	// The leader counts a content only until it has queued the entry, so this limit exceeds maxStagedBytes.
@@ -216,5 +210,5 @@ func (n *Node) handleStagedAppend(peer *sibling, message *clusterwire.StagedAppe
 	if !isComplete || !n.IsParticipating() || n.record.excludes(peer) || n.consensus.refuseIfBarred(peer, message) {
 		return nil
 	}
-	return n.handleRaftMessage(peer, message.Message)
+	return n.receiver.handleRaftMessage(peer, message.Message)
 }

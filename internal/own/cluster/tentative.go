@@ -52,13 +52,15 @@ func (held heldEntries) countBytes() (byteCount int) {
 // getProposedIndex returns the last entry, which at a leader can follow its log.
 func (c *consensus) getProposedIndex() uint64 { return c.Log.Last().Index + uint64(len(c.held)) }
 
-// prefersTentativeEntry reports whether this node leads, and an entry with Proposal.ReferencedCreators would commit
+// PrefersTentativeEntry reports whether this node leads, and an entry with Proposal.ReferencedCreators would commit
 // sooner than one that follows a question to a sibling.
-func (b *batcher) prefersTentativeEntry() bool {
-	finalized, _ := b.Log.GetFinalized()
-	fast := b.getFastFollower()
-	return b.consensus.isLeader() && finalized >= protocol.V5 && b.Executor.TickCount() >= b.consensus.askFirstEndTick &&
-		fast != nil && fast.isAdmitted && fast.link.RoundTrip() > b.consensus.writeLatency
+func (r *Replicator) PrefersTentativeEntry() bool {
+	finalized, _ := r.options.Log.GetFinalized()
+	fast := r.batcher.getFastFollower()
+	return r.consensus.isLeader() && finalized >= protocol.V5 && r.options.Executor.TickCount() >= r.consensus.askFirstEndTick &&
+		fast != nil &&
+		fast.isAdmitted &&
+		fast.link.RoundTrip() > r.consensus.writeLatency
 }
 
 // offerHeldEntries queues them for each follower that has been sent the whole log.

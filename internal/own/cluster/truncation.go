@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // ErrTruncating stops a Node whose Process's next Node drops the end of the log.
@@ -20,13 +22,13 @@ func (n *Node) Truncate(index uint64) error {
 }
 
 // truncateIfDue replaces the entries by an empty one, whose term wins the election against every log that keeps them.
-func (n *Node) truncateIfDue() error {
-	log, index := n.options.Log, n.options.Process.truncatedIndex
-	if n.options.Process.truncatedIndex = 0; index == 0 || index > log.Last().Index {
+func (p *Process) truncateIfDue(log *raftlog.Log, selfIndex int) error {
+	index := p.truncatedIndex
+	if p.truncatedIndex = 0; index == 0 || index > log.Last().Index {
 		return nil
 	}
 	term, _ := log.GetVote()
 	term += overrideTermIncrease
-	log.SetVote(term, getRaftID(n.options.Self.NodeIndex))
+	log.SetVote(term, getRaftID(selfIndex))
 	return log.Append([]*raftpb.Entry{{Term: &term, Index: &index}})
 }

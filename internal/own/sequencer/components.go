@@ -14,7 +14,14 @@ import (
 	"github.com/salvora/blocklace/internal/own/recovery"
 )
 
-// clusterNode is the part of cluster.Node that the components use.
+// clusterParts implements clusterNode.
+type clusterParts struct {
+	*cluster.Node
+	*cluster.Messenger
+	*cluster.Replicator
+}
+
+// clusterNode is the part of package cluster that the components use.
 type clusterNode interface {
 	recovery.Node
 	LeaderIndex() int

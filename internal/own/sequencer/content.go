@@ -188,7 +188,7 @@ func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err 
 			return nil
 		}
 		propose := func() error { return s.proposeErasure(request, ids, nil, done) }
-		return awaitOwnBlocks(s.node, s.chain, request, ids, propose)
+		return awaitOwnBlocks(s.appender.node, s.chain, request, ids, propose)
 	})
 }
 

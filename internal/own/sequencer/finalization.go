@@ -8,7 +8,7 @@ const finalizationPollInterval = 10 * time.Millisecond
 // cluster.ErrSiblingNotUpgraded unless both siblings run this version, and succeeds once all three have stored it.
 func (s *Sequencer) FinalizeUpgrade(done func(error)) {
 	s.startOperation(0, done, func(request *operation) error {
-		if err := s.node.Finalize(); err != nil {
+		if err := s.node.Upgrade.Finalize(); err != nil {
 			request.fail(err)
 		}
 		return s.awaitFinalization(request, done)
@@ -16,7 +16,7 @@ func (s *Sequencer) FinalizeUpgrade(done func(error)) {
 }
 
 func (s *Sequencer) awaitFinalization(request *operation, done func(error)) error {
-	if s.node.IsFinalizedEverywhere() {
+	if s.node.Upgrade.IsFinalizedEverywhere() {
 		request.succeed(done)
 	} else if !request.IsFinished() {
 		s.executor.Schedule(finalizationPollInterval, func() error { return s.awaitFinalization(request, done) })

@@ -227,7 +227,7 @@ func New(options Options) (*Sequencer, error) {
 		return nil, errors.Join(err, chain.Close())
 	}
 	s.Handler = s.node
-	s.createComponents(&options, s.node, random.Uint64()|1)
+	s.createComponents(&options, clusterParts{s.node, s.node.Messages, s.node.Entries}, random.Uint64()|1)
 	s.updateStatus()
 	s.executor.Post(s.node.Start)
 	s.executor.StartTicks()
