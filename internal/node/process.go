@@ -17,6 +17,10 @@ import (
 // and unlike a higher GOGC it does not multiply a large heap.
 const heapBallastBytes = 32 << 20
 
+// stackBallastBytes raises the mean size of the stacks, with which the runtime starts new goroutines. net/http starts one
+// for each flush, and growing its stack would cost as much as the write. See journal/append-costs.md.
+const stackBallastBytes = 120 << 10
+
 // softMemoryLimit makes the collector run more often as the process nears 512 MiB. By default it
 // lets the heap grow to twice its live size.
 const softMemoryLimit = 416<<20 + heapBallastBytes
@@ -28,7 +32,19 @@ func tuneProcess() (release func()) {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}
 	ballast := make([]byte, heapBallastBytes)
-	return func() { runtime.KeepAlive(ballast) }
+	released := make(chan int)
+	go holdStackBallast(released)
+	return func() {
+		close(released)
+		runtime.KeepAlive(ballast)
+	}
+}
+
+//go:noinline
+func holdStackBallast(released <-chan int) byte {
+	var frame [stackBallastBytes]byte
+	runtime.KeepAlive(&frame)
+	return frame[<-released]
 }
 
 func newLogger(settings config.Log, output io.Writer) *slog.Logger {

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/nonblocking"
 )
 
 // inputSocket tells the InputQueue of a connection when the server has decoded all of its input. It lies below the TLS
@@ -20,7 +21,9 @@ func newInputSocket(accepted net.Conn) *inputSocket {
 	socket := &inputSocket{Conn: accepted}
 	socket.queue = admission.NewInputQueue(socket.hasUnreadInput)
 	if owner, hasDescriptor := accepted.(syscall.Conn); hasDescriptor {
-		socket.raw, _ = owner.SyscallConn() // nil after an error
+		if raw, err := owner.SyscallConn(); err == nil {
+			socket.raw, socket.Conn = raw, nonblocking.Wrap(accepted, raw)
+		}
 	}
 	return socket
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,4 +49,11 @@ func Allocate(file File, size int64) error {
 			return os.NewSyscallError("fallocate", err)
 		}
 	}
+}
+
+// hasSameLinkCount reports that file is the operating system's, and has as many names as when it was opened.
+func hasSameLinkCount(file File, opened os.FileInfo) bool {
+	var current syscall.Stat_t
+	initial, isHost := opened.Sys().(*syscall.Stat_t)
+	return isHost && syscall.Fstat(int(file.Fd()), &current) == nil && current.Nlink == initial.Nlink
 }

@@ -2,7 +2,10 @@
 
 package vfs
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 func (f hostFile) SyncData() error { return f.Sync() }
 
@@ -17,3 +20,5 @@ func PunchHole(File, int64, int64) {}
 
 // Allocate is supported only on Linux.
 func Allocate(File, int64) error { return syscall.EOPNOTSUPP }
+
+func hasSameLinkCount(File, os.FileInfo) bool { return false }

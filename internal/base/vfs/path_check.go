@@ -26,3 +26,12 @@ func CheckIdentity(fileSystem FS, path string, opened os.FileInfo) error {
 	}
 	return nil
 }
+
+// CheckLinked fails if file, which was opened at path, has been deleted or replaced. It misses a rename, and on the
+// operating system's FS takes a fraction of the time of CheckIdentity.
+func CheckLinked(fileSystem FS, path string, file File, opened os.FileInfo) error {
+	if hasSameLinkCount(file, opened) {
+		return nil
+	}
+	return CheckIdentity(fileSystem, path, opened)
+}

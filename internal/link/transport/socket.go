@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/salvora/blocklace/internal/base/nonblocking"
 )
 
 const (
@@ -123,7 +125,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) tryRead(descriptor uintptr) {
 	for {
-		s.reading.count, s.reading.err = readNonblocking(descriptor, s.reading.buffer)
+		s.reading.count, s.reading.err = nonblocking.Read(descriptor, s.reading.buffer)
 		if !errors.Is(s.reading.err, syscall.EINTR) {
 			return
 		}
@@ -198,7 +200,7 @@ func (s *socket) flush(mayBlock bool) (isComplete bool, err error) {
 func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
 	w := &s.writing
 	for len(w.remaining) > 0 {
-		switch count, err := writeNonblocking(descriptor, w.remaining); {
+		switch count, err := nonblocking.Write(descriptor, w.remaining); {
 		case err == nil:
 			w.remaining = w.remaining[count:]
 			s.hasSent.Store(true)

@@ -205,7 +205,7 @@ func (w *Write) Run() error {
 		return err
 	}
 	if w.state == nil {
-		return w.log.checkLogPath()
+		return vfs.CheckLinked(w.log.fs, w.log.path, w.log.file, w.log.fileInfo)
 	}
 	return w.log.CheckPaths()
 }

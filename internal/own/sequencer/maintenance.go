@@ -15,7 +15,7 @@ const (
 	overwriteTicks = 4
 	// erasureCheckTicks leaves time to repeat a lost overwrite twice within the 60 s in which content must be gone.
 	erasureCheckTicks = uint64(20 * time.Second / cluster.TickInterval)
-	// pathCheckTicks is how soon an idle node notices that its log was deleted. A write notices at once.
+	// pathCheckTicks is how soon a node notices that its log was moved or deleted. A write notices a deletion at once.
 	pathCheckTicks = uint64(time.Second / cluster.TickInterval)
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes. An erasure check
 	// shortens the rest if only the scrub covers some erased regions.
