@@ -87,9 +87,9 @@ func (p *pacing) setActiveCreators(count int) {
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }
 
-// yieldUnlessBusy lets appends interrupt a tick. On a node that is short of CPU time they wait, and so share more work.
+// yieldUnlessBusy lets appends interrupt a tick. On an overloaded node they wait, and so share more work.
 func (p *pacing) yieldUnlessBusy() {
-	if 2*p.getDelay() < p.baseInterval {
+	if p.getDelay() < overloadedDelay {
 		yield.ToPoller()
 	}
 }

@@ -30,7 +30,7 @@ func TestOnlyACertificateRaisesAGeneration(t *testing.T) {
 		hello := &clusterwire.Hello{Certificates: clusterwire.Certificates{certificate, "", certificate}}
 		hello.Generations = [...]uint64{9, 9, 9}
 		hello.Incarnations = [...]clusterwire.Incarnation{{Generation: 9}, {Generation: 1}, {Generation: 9}}
-		err := f.mergeHello(&sibling{nodeIndex: 1, connection: connection{link: fakeLink{}}}, hello)
+		err := f.mergeHello(&sibling{nodeIndex: 1, connection: connection{link: fakeLink{}, generation: 1}}, hello)
 		if errors.Is(err, ErrInvalidMessage) != (certificate == "forged") {
 			t.Errorf("certificate %q gives error %v", certificate, err)
 		}
@@ -43,7 +43,7 @@ func TestOnlyACertificateRaisesAGeneration(t *testing.T) {
 }
 
 func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
-	peer := &sibling{nodeIndex: 1, connection: connection{link: fakeLink{}}}
+	peer := &sibling{nodeIndex: 1, connection: connection{link: fakeLink{}, generation: 1}}
 	f := fence{membership: &clusterwire.Membership{},
 		Options: &Options{Process: new(Process)}, record: new(recordFile), consensus: new(consensus),
 		siblings: siblings{peer, new(sibling)}, incarnation: clusterwire.Incarnation{Counter: 2},
@@ -81,7 +81,7 @@ func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
 		hello.Incarnations[0], hello.Ages[0] = other, uint64(test.age.Microseconds())
 		var reason string
 		for index, peer := range f.siblings {
-			peer.link = fakeLink{}
+			peer.link, peer.generation = fakeLink{}, 1
 			mergeErr := f.mergeHello(peer, hello)
 			var err error
 			if reason, err = f.checkSelf(); errors.Join(mergeErr, err) != nil {
@@ -111,7 +111,7 @@ func TestRefusalHelloAdmitsNoSibling(t *testing.T) {
 	dialer, acceptor := newFence(0), newFence(1)
 	acceptor.announced.Incarnations = [...]clusterwire.Incarnation{dialer.incarnation, acceptor.incarnation, {}}
 	peer := dialer.siblings.get(1)
-	peer.link = fakeLink{}
+	peer.link, peer.generation = fakeLink{}, 1
 	for _, isRefusal := range []bool{false, true} {
 		hello := acceptor.addAges(acceptor.announced)
 		if isRefusal {

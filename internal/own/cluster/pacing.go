@@ -5,19 +5,20 @@ import "time"
 const (
 	// BusyDelay is the processing delay from which a node's CPU time matters more than the latency of its appends.
 	BusyDelay = SaturatedDelay / 2
+	// roundsPerDelay exceeds 1 because most of a VM's delay is time that its host withholds, which no spacing gives back.
+	roundsPerDelay = 4
 	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
 	maxRoundSpacing = 40 * time.Millisecond
 )
 
-// computeSpacing gives a busy node one round per processing delay. Below BusyDelay the spacing falls with the square,
-// so a node with spare CPU time delays hardly any request.
+// computeSpacing gives a busy node roundsPerDelay rounds per processing delay. Below BusyDelay the spacing falls with the
+// square, so a node with spare CPU time delays hardly any request.
 func computeSpacing(delay time.Duration) time.Duration {
-	delay = min(delay, maxRoundSpacing)
-	return time.Duration(float64(delay) * min(delay.Seconds()/BusyDelay.Seconds(), 1))
+	return min(time.Duration(float64(delay/roundsPerDelay)*min(delay.Seconds()/BusyDelay.Seconds(), 1)), maxRoundSpacing)
 }
 
 // pacer spaces the rounds of a node. A round costs the same packets and fsyncs whatever it carries, so the busier the
-// node, the fewer and larger its rounds. A request that overlaps no other is never delayed. See journal/append-path.md.
+// node, the fewer and larger its rounds. A request that overlaps no other is never delayed. See journal/append-costs.md.
 type pacer struct {
 	executor          *Executor
 	nextRoundAt       time.Time

@@ -57,7 +57,8 @@ func (c *consensus) getProposedIndex() uint64 { return c.Log.Last().Index + uint
 func (r *Replicator) PrefersTentativeEntry() bool {
 	finalized, _ := r.options.Log.GetFinalized()
 	fast := r.batcher.getFastFollower()
-	return r.consensus.isLeader() && finalized >= protocol.V5 && r.options.Executor.TickCount() >= r.consensus.askFirstEndTick &&
+	return r.consensus.isLeader() && finalized >= protocol.V5 &&
+		r.options.Executor.TickCount() >= r.consensus.askFirstEndTick &&
 		fast != nil &&
 		fast.isAdmitted &&
 		fast.link.RoundTrip() > r.consensus.writeLatency

@@ -127,7 +127,7 @@ func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
 	testtool.SkipIfShort(t)
 	t.Parallel()
 	for delay, expected := range map[time.Duration]uint64{
-		5 * time.Millisecond: 400, 10 * time.Millisecond: 100, time.Second: 25,
+		10 * time.Millisecond: 400, 40 * time.Millisecond: 100, time.Second: 25,
 	} {
 		c := newCluster(t, 1)
 		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.

@@ -94,7 +94,7 @@ func (c *cluster) countSyncsUnderLoad(origin, counted *node) uint64 {
 }
 
 func TestBusyFollowerHasFewRoundsInEveryRole(t *testing.T) {
-	const delay, maxRoundCount = 20 * time.Millisecond, 60
+	const delay, maxRoundCount = 80 * time.Millisecond, 60
 	for name, prepare := range map[string]func(leader, busy, other *node) (origin *node){
 		"as the origin": func(_, busy, _ *node) *node { return busy },
 		"as the faster follower": func(leader, _, other *node) *node {
@@ -121,7 +121,7 @@ func TestLeaderProposesTheQueuedRequestOfAFollowerThatHasDied(t *testing.T) {
 	c.startSites()
 	leader, origin, _ := c.getRoles()
 	for _, each := range c.nodes {
-		each.processingDelay = 40 * time.Millisecond // The leader spaces its rounds by as much.
+		each.processingDelay = 160 * time.Millisecond // The leader spaces its rounds by 40 ms.
 	}
 	c.clock.RunFor(time.Second)
 	head := leader.Status().Head.Sequence
