@@ -68,8 +68,9 @@ type fetch struct {
 	// fragments start the next pack, and fragmentCredit is their credit that the source has not got back.
 	fragments       [][]byte
 	fragmentCredit  int64
-	isRepeating     bool   // the last pack had no new block
-	trial           *trial // nil unless the fetch is on trial
+	isRepeating     bool      // the last pack had no new block
+	trial           *trial    // nil unless the fetch is on trial
+	interval        *interval // nil outside the pipeline
 	storedPackCount int
 	isCommitPosted  bool
 	isUseful        bool
@@ -188,6 +189,9 @@ func (s *Source) HandleEnd(message *wire.FetchEnd) {
 // advanceFetch commits verified packs in order, and verifies the next ones off the loop.
 func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
+	if current.isWaiting() {
+		return
+	}
 	isOutside := !source.neighbor.IsSibling()
 	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
 	isOverdrawn := f.isOverdrawn(source)
@@ -376,17 +380,22 @@ func (s *Source) isFetchingForUs() bool {
 
 func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
-	source.dropFetch()
-	if !current.hasEnded {
-		source.staleCredit = min(source.staleCredit+max(current.credit, 0), maxInitialWindowBytes)
-		wire.Send(source.link, &wire.FetchCancel{FetchID: current.id})
-	}
+	f.leavePipeline(source, now)
+	source.cancelFetch()
 	if current.isUseful && (current.hasEnded || current.hasRefused) {
 		source.failureCount = 0
 		return
 	}
 	source.retryAt = now.Add(min(initialRetryDelay<<min(source.failureCount, 8), maxRetryDelay))
 	source.failureCount++
+}
+
+func (s *Source) cancelFetch() {
+	if current := s.fetch; !current.hasEnded {
+		s.staleCredit = min(s.staleCredit+max(current.credit, 0), maxInitialWindowBytes)
+		wire.Send(s.link, &wire.FetchCancel{FetchID: current.id})
+	}
+	s.dropFetch()
 }
 
 func (s *Source) dropFetch() {

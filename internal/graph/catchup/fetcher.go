@@ -108,6 +108,8 @@ type Source struct {
 	// fragmentCount counts the fragments that are progress, and fragmentAt is the time of the last.
 	fragmentCount uint64
 	fragmentAt    time.Time
+	// intervalDuration is how long its last fetch was the first of the pipeline, or the maximum if that ended before its boundary.
+	intervalDuration time.Duration
 	// staleCredit is what the source may still send for fetches that have ended.
 	staleCredit int64
 	// While the source waits for another fetch, target is a frontier that it has advertised. missingCount
@@ -119,9 +121,11 @@ type Source struct {
 
 // Fetcher decides when to fetch and from whom. It is not safe for concurrent use.
 type Fetcher struct {
-	options       FetcherOptions
-	budget        *timebudget.Budget
-	sources       []*Source
+	options FetcherOptions
+	budget  *timebudget.Budget
+	sources []*Source
+	// pipeline has the sources of consecutive intervals of a backlog.
+	pipeline      []*Source
 	lastStartAt   time.Time
 	lastTrialAt   time.Time
 	trialInterval time.Duration
@@ -159,6 +163,7 @@ func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Sour
 
 // RemoveSource removes the source of a closed link.
 func (f *Fetcher) RemoveSource(source *Source) {
+	f.leavePipeline(source, f.options.Loop.Now())
 	source.dropFetch()
 	f.sources = slices.DeleteFunc(f.sources, func(other *Source) bool { return other == source })
 }
@@ -176,7 +181,7 @@ func (f *Fetcher) IsFetchingBacklog() bool {
 // FindActiveSource returns the peer of a running fetch.
 func (f *Fetcher) FindActiveSource() (peer network.Peer, isActive bool) {
 	for _, source := range f.sources {
-		if source.fetch != nil {
+		if source.fetch != nil && !source.fetch.isWaiting() {
 			return source.link.Peer(), true
 		}
 	}
@@ -224,6 +229,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		}
 	}
 	if len(ready) == 0 {
+		f.advancePipeline(now)
 		f.deferredAt = time.Time{}
 		return isBusy
 	}

@@ -23,8 +23,10 @@ type response struct {
 	request     *wire.FetchRequest
 	advertised  iter.Seq2[block.MemberID, uint64]
 	endPosition blockstore.GroupPosition // the groups from here on are not sent
-	credit      int64
-	targetBytes int // of a pack
+	// wantsCut is set from a wire.FetchCut until the next selection. With isCut, endPosition stays.
+	wantsCut, isCut bool
+	credit          int64
+	targetBytes     int // of a pack
 	// parts are not completely sent, and are in log order.
 	parts []*part
 	// selectionError ends the selection. It is io.EOF at the end of the log.

@@ -121,13 +121,20 @@ func (s *Server) HandleCredit(link network.Link, message *wire.FetchCredit) {
 	}
 	current.credit = min(current.credit+int64(min(message.Credit, maxWindowBytes)), maxWindowBytes)
 	current.targetBytes = s.clampPackBytes(message.PackBytes)
-	if message.IsRenewal && current.request.IsMainOnly {
+	if message.IsRenewal && current.request.IsMainOnly && !current.isCut {
 		current.endPosition = s.view.GetEndPosition()
 	}
 }
 
 func (s *Server) clampPackBytes(requested uint64) int {
 	return int(min(max(requested, minPackTargetBytes), uint64(s.settings.MaxGroupBytes)))
+}
+
+// HandleCut makes a fetch of another organization end soon, at a frontier that its next selection announces.
+func (s *Server) HandleCut(link network.Link, message *wire.FetchCut) {
+	if current := s.find(link, message.FetchID); current != nil && current.request.IsMainOnly && !current.isCut {
+		current.wantsCut, current.isCut = true, true
+	}
 }
 
 // HandleCancel ends a fetch.
@@ -257,9 +264,18 @@ func (s *Server) startSelection(current *response, count int, jobCount *int) {
 	targetBytes, endPosition, heldSequences := current.targetBytes, current.endPosition, current.listHeldSequences()
 	var parts []*part
 	var err error
+	var boundary block.Frontier
+	wantsCut := current.wantsCut
+	current.wantsCut = false
 	s.startJob(current, jobCount, func() {
-		parts, err = s.selectParts(current, heldSequences, endPosition, count, targetBytes)
+		if parts, err = s.selectParts(current, heldSequences, endPosition, count, targetBytes); wantsCut && err == nil {
+			endPosition, boundary = s.view.FindBoundary(current.scanner.GetPosition())
+		}
 	}, func() {
+		if len(boundary) > 0 {
+			current.endPosition = endPosition
+			wire.Send(current.link, &wire.FetchBoundary{FetchID: current.request.FetchID, Heads: boundary})
+		}
 		delete(s.isSelecting, current.link)
 		current.selectionError, current.parts = err, append(current.parts, parts...)
 	})

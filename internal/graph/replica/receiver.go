@@ -160,6 +160,10 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		r.server.HandleRequest(sender.link, message, sender.neighbor.AdvertisedSequences())
 	case *wire.FetchCredit:
 		r.server.HandleCredit(sender.link, message)
+	case *wire.FetchCut:
+		r.server.HandleCut(sender.link, message)
+	case *wire.FetchBoundary:
+		sender.source.HandleBoundary(message)
 	case *wire.FetchCancel:
 		r.server.HandleCancel(sender.link, message)
 	case *wire.Pack:

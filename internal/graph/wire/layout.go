@@ -81,6 +81,8 @@ const (
 	typeArchiveDamage
 	typeArchiveQuery
 	typeArchiveAnswer
+	typeFetchCut
+	typeFetchBoundary
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -109,6 +111,8 @@ var constructors = [...]func() Message{
 	typeFetchRequest:      func() Message { return new(FetchRequest) },
 	typeFetchCredit:       func() Message { return new(FetchCredit) },
 	typeFetchCancel:       func() Message { return new(FetchCancel) },
+	typeFetchCut:          func() Message { return new(FetchCut) },
+	typeFetchBoundary:     func() Message { return new(FetchBoundary) },
 	typePack:              func() Message { return new(Pack) },
 	typePackFragment:      func() Message { return new(PackFragment) },
 	typeFetchEnd:          func() Message { return new(FetchEnd) },
@@ -149,6 +153,8 @@ func (*DocumentRequest) messageType() byte { return typeDocumentRequest }
 func (*Document) messageType() byte        { return typeDocument }
 func (*FetchRequest) messageType() byte    { return typeFetchRequest }
 func (*FetchCredit) messageType() byte     { return typeFetchCredit }
+func (*FetchCut) messageType() byte        { return typeFetchCut }
+func (*FetchBoundary) messageType() byte   { return typeFetchBoundary }
 func (*FetchCancel) messageType() byte     { return typeFetchCancel }
 func (*PackFragment) messageType() byte    { return typePackFragment }
 func (*Pack) messageType() byte            { return typePack }
@@ -357,6 +363,13 @@ func (m *FetchCredit) code(c *codec) {
 }
 
 func (m *FetchCancel) code(c *codec) { c.CodeInteger(&m.FetchID) }
+
+func (m *FetchCut) code(c *codec) { c.CodeInteger(&m.FetchID) }
+
+func (m *FetchBoundary) code(c *codec) {
+	c.CodeInteger(&m.FetchID)
+	binenc.CodeList(&c.Codec, &m.Heads, MaxMemberCount, c.codeID)
+}
 
 func (m *Pack) code(c *codec) {
 	c.CodeInteger(&m.FetchID)

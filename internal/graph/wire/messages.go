@@ -296,6 +296,15 @@ type FetchCredit struct {
 	IsRenewal bool
 }
 
+// FetchCut asks the source to end a fetch soon. Unless the end is near anyway, it answers with a FetchBoundary.
+type FetchCut struct{ FetchID uint64 }
+
+// FetchBoundary names main heads that the requester will hold at the end of a fetch, unless its limits exclude them.
+type FetchBoundary struct {
+	FetchID uint64
+	Heads   []block.ID
+}
+
 // FetchCancel ends a fetch early.
 type FetchCancel struct{ FetchID uint64 }
 
