@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -53,6 +54,11 @@ type probe struct {
 	answeredAt time.Time
 	// reachedAt is the provenAt of the last frontier that the node has reached.
 	reachedAt time.Time
+	// heldCreators are left out of the next frontier, so that their floods make no node stale. isPartial is set if the
+	// last one omits any. completeAt is the reachedAt of the last that omits none.
+	heldCreators []block.MemberID
+	isPartial    bool
+	completeAt   time.Time
 	// closedLateAt is when the last probe closed, if reaching its frontier took over MaxStaleness, and otherwise zero.
 	closedLateAt     time.Time
 	hasSeenDocuments bool // since the last report
@@ -93,7 +99,8 @@ func (t *freshnessTracker) initialize(durable blockstore.View, table *routing.Ta
 	t.state.Store(&freshnessState{reason: "no sibling has reported"})
 }
 
-// CheckCurrent returns nil if the node holds what its siblings held MaxStaleness ago. That bounds the lag of a silent
+// CheckCurrent returns nil if the node holds what its siblings held MaxStaleness ago, apart from floods of old
+// pointers. That bounds the lag of a silent
 // watch, but permits no negative answer; see FrontierBarrier. It also fails when the loop is blocked.
 func (t *Tracker) CheckCurrent() error {
 	if err := t.checkRecovered(true); err != nil || t.recovery.isAlone() {
@@ -136,6 +143,11 @@ func (t *Tracker) QueueProbes(recipient *Link, sentState *wire.State, hasUnsentD
 	recipient.sentBarredDigest = &sentState.BarredDigest
 	if recipient.isProbed && !hasUnsentDocuments {
 		recipient.isProbed = false
+		if recipient.isSibling() && recipient.Link.Version() >= protocol.V5 {
+			if creators := t.options.ListHeldCreators(); len(creators) > 0 {
+				recipient.Send(&wire.HeldCreators{Creators: creators})
+			}
+		}
 		recipient.Send(t.freshness.buildReport(recipient, now))
 	}
 	t.freshness.sendProbe(recipient, now)
@@ -164,7 +176,8 @@ func (t *freshnessTracker) buildReport(recipient *Link, now time.Time) *wire.Rep
 
 func (t *freshnessTracker) handleReport(sender *Link, report *wire.Report, now time.Time) {
 	state, neighbor := &sender.probe, sender.Neighbor
-	if state.phase != probeSent {
+	heldCreators := state.heldCreators
+	if state.heldCreators = nil; state.phase != probeSent {
 		return
 	}
 	state.hasPeers = report.HasPeers
@@ -190,6 +203,12 @@ func (t *freshnessTracker) handleReport(sender *Link, report *wire.Report, now t
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
 	state.phase, state.frontier, state.reportedAt = probeReported, neighbor.CopyFrontier(), now
+	state.isPartial = len(heldCreators) > 0
+	for _, id := range heldCreators {
+		if creator, isKnown := t.table.FindCreator(id); isKnown && creator < len(state.frontier) {
+			state.frontier[creator] = 0
+		}
+	}
 }
 
 // countMissing returns how many blocks of frontier were not durable at the last update.
@@ -218,6 +237,9 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, peerCount int, now t
 		state := &open.probe
 		if state.phase == probeReported && areDocumentsDurable && t.countMissing(state.frontier) == 0 {
 			state.phase, state.frontier, state.reachedAt, state.closedLateAt = probeClosed, nil, state.provenAt, time.Time{}
+			if !state.isPartial {
+				state.completeAt = state.reachedAt
+			}
 			if now.Sub(state.reportedAt) > MaxStaleness {
 				state.closedLateAt = now
 			}
@@ -269,7 +291,7 @@ func findTimeReachedAtBoth(siblings []*Link) time.Time {
 	if len(siblings) < network.NodeCount-1 || slices.ContainsFunc(siblings, hasOtherForks) {
 		return time.Time{}
 	}
-	return selectEarlier(siblings[0].probe.reachedAt, siblings[1].probe.reachedAt)
+	return selectEarlier(siblings[0].probe.completeAt, siblings[1].probe.completeAt)
 }
 
 // findTimeReachedAtHalf returns the latest reachedAt that half of peerCount peers have, of which only some are linked.

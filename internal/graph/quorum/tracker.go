@@ -34,6 +34,8 @@ type Options struct {
 	Post func(callback func())
 	// IsLowOnSpace reports that the node stores no more blocks of other members, or will not after its recovery.
 	IsLowOnSpace func() bool
+	// ListHeldCreators is that of the node's quota.OldPointerPacer.
+	ListHeldCreators func() []block.MemberID
 	// Stages may be nil.
 	Stages *stagetrace.Recorder
 }
@@ -198,6 +200,10 @@ func (t *Tracker) HandleMessage(sender *Link, message wire.Message, now time.Tim
 		t.peerQueries.handleAnswer(sender, message)
 	case *wire.Probe:
 		sender.isProbed = true
+	case *wire.HeldCreators:
+		if sender.isSibling() {
+			sender.probe.heldCreators = message.Creators
+		}
 	case *wire.Report:
 		t.freshness.handleReport(sender, message, now)
 	case *wire.FrontierQuery:

@@ -160,6 +160,19 @@ func (p *OldPointerPacer) followMajority() {
 	}
 }
 
+// ListHeldCreators returns, sorted, those whose backlogs last longer than a reference waits.
+func (p *OldPointerPacer) ListHeldCreators() (creators []block.MemberID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for creator, backlog := range p.backlogs {
+		if backlog.findReleaseTime(Unlimited) > p.clock+maxReferenceWait {
+			creators = append(creators, creator)
+		}
+	}
+	slices.SortFunc(creators, block.MemberID.Compare)
+	return creators
+}
+
 // GetLimits returns the highest sequence of creator that an own pointer may name now, and the highest that a reference
 // should wait for.
 func (p *OldPointerPacer) GetLimits(creator block.MemberID) (released, awaited uint64) {

@@ -83,6 +83,7 @@ const (
 	typeArchiveAnswer
 	typeFetchCut
 	typeFetchBoundary
+	typeHeldCreators
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -113,6 +114,7 @@ var constructors = [...]func() Message{
 	typeFetchCancel:       func() Message { return new(FetchCancel) },
 	typeFetchCut:          func() Message { return new(FetchCut) },
 	typeFetchBoundary:     func() Message { return new(FetchBoundary) },
+	typeHeldCreators:      func() Message { return new(HeldCreators) },
 	typePack:              func() Message { return new(Pack) },
 	typePackFragment:      func() Message { return new(PackFragment) },
 	typeFetchEnd:          func() Message { return new(FetchEnd) },
@@ -155,6 +157,7 @@ func (*FetchRequest) messageType() byte    { return typeFetchRequest }
 func (*FetchCredit) messageType() byte     { return typeFetchCredit }
 func (*FetchCut) messageType() byte        { return typeFetchCut }
 func (*FetchBoundary) messageType() byte   { return typeFetchBoundary }
+func (*HeldCreators) messageType() byte    { return typeHeldCreators }
 func (*FetchCancel) messageType() byte     { return typeFetchCancel }
 func (*PackFragment) messageType() byte    { return typePackFragment }
 func (*Pack) messageType() byte            { return typePack }
@@ -230,6 +233,10 @@ func (*Probe) code(*codec) {}
 func (m *Report) code(c *codec) {
 	c.CodeBool(&m.HasPeers)
 	c.CodeBounded(&m.EvidenceAgeMilliseconds, MaxEvidenceAgeMilliseconds, "evidence age")
+}
+
+func (m *HeldCreators) code(c *codec) {
+	binenc.CodeList(&c.Codec, &m.Creators, MaxMemberCount, c.codeMemberID)
 }
 
 func (m *Tick) code(c *codec) {

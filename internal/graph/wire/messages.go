@@ -102,6 +102,10 @@ type Report struct {
 	EvidenceAgeMilliseconds uint64
 }
 
+// HeldCreators precedes a Report to a sibling. It names the creators whose latest blocks follow a backlog of pointers to
+// old blocks, which the sibling may still be checking.
+type HeldCreators struct{ Creators []block.MemberID }
+
 // Tick ends the frame of a node that ticks continuously.
 type Tick struct {
 	// Number lets siblings tick together. It is zero on links to other organizations.

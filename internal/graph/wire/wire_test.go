@@ -73,6 +73,7 @@ func listSampleMessages() []Message {
 		&ArchiveAnswer{Checkpoint: []byte{4}, Serial: 5},
 		&ArchiveDamage{Serial: 7},
 		&FetchCut{FetchID: 8},
+		&HeldCreators{Creators: []block.MemberID{{1}}},
 		&FetchBoundary{FetchID: 9, Heads: []block.ID{{Creator: block.MemberID{1}, Sequence: 2, Hash: block.Hash{3}}}},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1, IsIncomplete: true},
