@@ -5,7 +5,7 @@ import "github.com/salvora/blocklace/block"
 const (
 	// maxPrefetchCount reads of the archive are open for one creator's pending ranges, so that its pointers are not
 	// checked one request after another, and a flood of them leaves other creators their share.
-	maxPrefetchCount = 64
+	maxPrefetchCount = 48
 	// maxPrefetchDistance bounds the pointers that one drain examines for that.
 	maxPrefetchDistance = 512
 )

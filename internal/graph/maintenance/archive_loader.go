@@ -14,6 +14,8 @@ const (
 	maxPendingLoadCount = 4096
 	// hedgeDelay exceeds the three requests of a load from a healthy store.
 	hedgeDelay = 400 * time.Millisecond
+	// reportDelay joins the reports of concurrent loads, after each of which the gate examines all its pending pointers.
+	reportDelay = 20 * time.Millisecond
 	// loadRetryDelay keeps a gate that repeats its lookups at each tick from flooding a store that fails.
 	loadRetryDelay = 500 * time.Millisecond
 )
@@ -25,6 +27,8 @@ type archiveLoader struct {
 	isPending    map[block.ID]bool
 	queue        []blockstore.ArchiveMiss
 	runningCount int
+	// isReportDue is set while a call of OnRestored is scheduled.
+	isReportDue bool
 }
 
 // postLoad is safe to call off the loop.
@@ -35,6 +39,18 @@ func (l *archiveLoader) postLoad(miss blockstore.ArchiveMiss) {
 			l.startLoads()
 		}
 	})
+}
+
+func (l *archiveLoader) reportLoad() {
+	if l.runningCount == 0 {
+		l.OnRestored()
+	} else if !l.isReportDue {
+		l.isReportDue = true
+		l.Loop.PostAfter(reportDelay, func() {
+			l.isReportDue = false
+			l.OnRestored()
+		})
+	}
 }
 
 func (l *archiveLoader) startLoads() {
@@ -55,7 +71,7 @@ func (l *archiveLoader) startLoads() {
 			l.startLoads()
 			if err == nil {
 				delete(l.isPending, next.Target)
-				l.OnRestored()
+				l.reportLoad()
 				return
 			}
 			next.Hedge()

@@ -13,9 +13,10 @@ import (
 
 const (
 	// archiveJobPause follows each job of up to 15 ms, so that live ranges get the core. overloadedJobPause still
-	// allows three times the peak's groups, and applies only within the window.
+	// allows three times the peak's groups. drainingJobPause replaces both while the log exceeds its window.
 	archiveJobPause    = 15 * time.Millisecond
 	overloadedJobPause = 100 * time.Millisecond
+	drainingJobPause   = 4 * time.Millisecond
 	// archiveRetryDelay follows a failed job.
 	archiveRetryDelay = 2 * time.Second
 	// probeInterval bounds how long a store that nothing reads can fail unnoticed.
@@ -78,7 +79,9 @@ func (a *archiver) runJob(queue *jobQueue, job func() error, next func()) {
 			if queue.err == nil {
 				a.Logger.Error("using the archive failed and will be retried", "error", err)
 			}
-		} else if a.IsOverloaded() && !a.Store.ExceedsWindow() {
+		} else if a.Store.ExceedsWindow() {
+			pause = drainingJobPause
+		} else if a.IsOverloaded() {
 			pause = overloadedJobPause
 		}
 		queue.err = err

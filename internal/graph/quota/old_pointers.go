@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// oldPointerInterval allows a member's whole peak rate. A node whose store takes 100 ms per request checks about twice
-	// that for one creator.
+	// oldPointerInterval allows a member's whole peak rate. A node whose store takes 100 ms per request checks 200 to 400
+	// per second for one creator.
 	oldPointerInterval = time.Second / 160
-	// oldPointerBurst takes one round of concurrent reads.
+	// oldPointerBurst takes two rounds of concurrent reads.
 	oldPointerBurst = 64
 	// recentTargetCount targets are probably still in the caches of other nodes.
 	recentTargetCount = 1024

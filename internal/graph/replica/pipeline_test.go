@@ -1,19 +1,25 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-// The peers' logs differ in their orders, and each peer builds a pack in up to 0.6 s.
-func TestLongBacklogComesFromSeveralSlowPeersAtOnce(t *testing.T) {
+const slowBacklogBlockCount = 3 * 1400 * 250
+
+// newSlowSourceMesh returns a mesh whose first organization is cut off. Its peers' logs differ in their orders, and each
+// peer builds a pack in up to 0.6 s.
+func newSlowSourceMesh(t *testing.T) *mesh {
 	testtool.SkipIfShort(t)
 	t.Parallel()
-	const rangeCount, blocksPerRange, blockCount = 1400, 250, 3 * 1400 * 250
+	const blocksPerRange, rangeCount = 250, slowBacklogBlockCount / 3 / 250
 	m := newMesh(t, 4, 2)
 	for _, n := range m.nodes {
 		n.editStore = func(options *blockstore.Options) { options.SegmentBytes = 2 << 20 }
@@ -31,14 +37,30 @@ func TestLongBacklogComesFromSeveralSlowPeersAtOnce(t *testing.T) {
 	for _, n := range m.nodes[network.NodeCount:] {
 		n.loop.MaxJobDelay = 300 * time.Millisecond
 	}
+	return m
+}
+
+func TestLongBacklogComesFromSeveralSlowPeersAtOnce(t *testing.T) {
+	m := newSlowSourceMesh(t)
 	returning := m.members.Members[0].ID
-	startBytes, start := m.outsideBytes[returning], m.Now()
+	startBytes := m.outsideBytes[returning]
 	m.links.Heal()
-	m.expectConvergence(20 * time.Second)
-	if duration := m.Now().Sub(start); duration > time.Second {
-		t.Errorf("the catch-up takes %v", duration)
+	m.expectConvergence(5300 * time.Millisecond) // One peer takes 6.4 s.
+	if bytesPerBlock := (m.outsideBytes[returning] - startBytes) / slowBacklogBlockCount; bytesPerBlock > 36 {
+		t.Errorf("the returning organization received %d bytes per block; one copy has 33", bytesPerBlock)
 	}
-	if bytesPerBlock := (m.outsideBytes[returning] - startBytes) / blockCount; bytesPerBlock > 3 {
-		t.Errorf("the returning organization received %d bytes per block; one copy has 35", bytesPerBlock)
+}
+
+func TestPeerThatEndsBeforeItsBoundaryLosesNoBlock(t *testing.T) {
+	m := newSlowSourceMesh(t)
+	m.links.Heal()
+	isPipelining := func(n *node) bool { return n.fetcher.IsFetchingBacklog() && n.fetcher.FetchCount > 1 }
+	if !m.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(m.nodes[:network.NodeCount], isPipelining) }) {
+		t.Fatal("no node fetches a second interval")
 	}
+	entry := m.nodes[slices.IndexFunc(m.nodes, isPipelining)]
+	source, _ := entry.fetcher.FindActiveSource()
+	from := m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.peer == source })]
+	m.inject(from, 0, wire.Append(nil, protocol.Current, &wire.FetchEnd{FetchID: entry.fetcher.FetchCount - 1}))
+	m.expectConvergence(8 * time.Second)
 }

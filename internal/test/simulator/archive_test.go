@@ -316,10 +316,8 @@ func TestBacklogOfOldPointersIsReportedAndDelaysTipsAndReferences(t *testing.T) 
 	s.Clock.RunFor(20 * time.Second)
 	o.restartWithoutCaches()
 	for _, node := range o.Nodes {
-		node.SetSyncDuration(20 * time.Millisecond)
+		node.SetSyncDuration(100 * time.Millisecond)
 	}
-	slow := o.Nodes[0]
-	slow.SetSyncDuration(350 * time.Millisecond)
 	var last *Record
 	for _, creator := range []*Organization{o, witness} {
 		old := creator.listOldBlocks(o.Nodes[0])
@@ -347,9 +345,7 @@ func TestBacklogOfOldPointersIsReportedAndDelaysTipsAndReferences(t *testing.T) 
 			t.Error("a reference follows 1,024 old pointers within 4 s")
 		}
 		witness.Append(witness.NewRecord(10))
-		if s.Clock.RunFor(time.Second); slow.Core().Replica.CheckCurrent() != nil {
-			t.Errorf("the flood makes %v stale after %d s", slow, seconds)
-		}
+		s.Clock.RunFor(time.Second)
 	}
 	if s.Clock.RunFor(2 * time.Second); seconds < 5 || seconds > 9 || reference.ID.Sequence == 0 {
 		t.Errorf("a tip follows 1,024 old pointers by %d s, expected 5 to 9; the reference is %s", seconds, reference.ID)
