@@ -133,6 +133,8 @@ type Fetcher struct {
 	deferredAt time.Time
 	// FetchCount counts the fetches started; it is also the last fetch's ID.
 	FetchCount uint64
+	// IntervalCount counts those that have started behind another.
+	IntervalCount int
 }
 
 // NewFetcher returns a fetcher without sources.

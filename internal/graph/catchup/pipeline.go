@@ -118,7 +118,7 @@ func (f *Fetcher) startInterval(source *Source, previous *interval, now time.Tim
 	for _, head := range heads {
 		request.Held = append(request.Held, head)
 	}
-	f.FetchCount++
+	f.FetchCount, f.IntervalCount = f.FetchCount+1, f.IntervalCount+1
 	request.FetchID, request.Held = f.FetchCount, block.NewFrontier(request.Held)
 	source.fetch = &fetch{
 		id: request.FetchID, isOutsideBacklog: true, digest: source.State.BarredDigest, progressAt: now,

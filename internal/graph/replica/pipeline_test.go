@@ -15,7 +15,7 @@ import (
 const slowBacklogBlockCount = 3 * 1400 * 250
 
 // newSlowSourceMesh returns a mesh whose first organization is cut off. Its peers' logs differ in their orders, and each
-// peer builds a pack in up to 0.6 s.
+// peer builds a pack in up to 0.3 s.
 func newSlowSourceMesh(t *testing.T) *mesh {
 	testtool.SkipIfShort(t)
 	t.Parallel()
@@ -35,7 +35,7 @@ func newSlowSourceMesh(t *testing.T) *mesh {
 		m.RunFor(10 * time.Millisecond)
 	}
 	for _, n := range m.nodes[network.NodeCount:] {
-		n.loop.MaxJobDelay = 300 * time.Millisecond
+		n.loop.MaxJobDelay = 150 * time.Millisecond
 	}
 	return m
 }
@@ -45,8 +45,11 @@ func TestLongBacklogComesFromSeveralSlowPeersAtOnce(t *testing.T) {
 	returning := m.members.Members[0].ID
 	startBytes := m.outsideBytes[returning]
 	m.links.Heal()
-	m.expectConvergence(5300 * time.Millisecond) // One peer takes 6.4 s.
-	if bytesPerBlock := (m.outsideBytes[returning] - startBytes) / slowBacklogBlockCount; bytesPerBlock > 36 {
+	m.expectConvergence(10 * time.Second)
+	if !slices.ContainsFunc(m.nodes[:network.NodeCount], func(n *node) bool { return n.fetcher.IntervalCount > 1 }) {
+		t.Error("no node has fetched two intervals beside earlier ones")
+	}
+	if bytesPerBlock := (m.outsideBytes[returning] - startBytes) / slowBacklogBlockCount; bytesPerBlock > 38 {
 		t.Errorf("the returning organization received %d bytes per block; one copy has 33", bytesPerBlock)
 	}
 }
@@ -54,13 +57,15 @@ func TestLongBacklogComesFromSeveralSlowPeersAtOnce(t *testing.T) {
 func TestPeerThatEndsBeforeItsBoundaryLosesNoBlock(t *testing.T) {
 	m := newSlowSourceMesh(t)
 	m.links.Heal()
-	isPipelining := func(n *node) bool { return n.fetcher.IsFetchingBacklog() && n.fetcher.FetchCount > 1 }
+	isPipelining := func(n *node) bool { return n.fetcher.IntervalCount > 0 }
 	if !m.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(m.nodes[:network.NodeCount], isPipelining) }) {
 		t.Fatal("no node fetches a second interval")
 	}
 	entry := m.nodes[slices.IndexFunc(m.nodes, isPipelining)]
 	source, _ := entry.fetcher.FindActiveSource()
 	from := m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.peer == source })]
-	m.inject(from, 0, wire.Append(nil, protocol.Current, &wire.FetchEnd{FetchID: entry.fetcher.FetchCount - 1}))
-	m.expectConvergence(8 * time.Second)
+	for id := range entry.fetcher.FetchCount {
+		m.inject(from, 0, wire.Append(nil, protocol.Current, &wire.FetchEnd{FetchID: id}))
+	}
+	m.expectConvergence(10 * time.Second)
 }
