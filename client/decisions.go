@@ -177,7 +177,8 @@ func (c *Client) FollowDecisions(
 		request.AcceptCursorSuffix = true
 		var cursor strings.Builder
 		open := func(ctx context.Context, service lacev1.LaceServiceClient) (receiver[lacev1.WatchDecisionsResponse], error) {
-			return service.WatchDecisions(ctx, request)
+			stream, err := service.WatchDecisions(ctx, request)
+			return kindCheckingStream{stream, request}, err
 		}
 		followStream(ctx, c, open, func(response *lacev1.WatchDecisionsResponse, err error) bool {
 			if err == nil {

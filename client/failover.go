@@ -210,6 +210,9 @@ func (u *unaryCall) Receive(response any) error {
 		start := time.Now()
 		err := u.runAttempt(&retry, isHedged, message)
 		if err == nil {
+			err = checkKindsApplied(u.request, message)
+		}
+		if err == nil {
 			return nil
 		}
 		if time.Now().Before(u.deadline) && time.Since(start) > lacev1.HeartbeatInterval {

@@ -163,7 +163,7 @@ const (
 	// A conviction, a revocation or a block of such a member has changed the state. With an unchanged state, another
 	// record keeps the decision after a restore: store decision.record_id.
 	ChangeKind_CHANGE_KIND_REEVALUATED ChangeKind = 3
-	// An own record of a decision is erased. Only decision.record_id is set.
+	// An own record of a decision is erased. Only decision.record_id and decision.kind are set.
 	ChangeKind_CHANGE_KIND_ERASED ChangeKind = 4
 	// A restore has lost an own record of a decision, and no node can tell whether a later erasure, which this stream has
 	// not delivered, had named it. Only decision.record_id is set.
@@ -1207,7 +1207,10 @@ type Decision struct {
 	// The proposer's earlier proposal that this one states to replace. Only that one's state shows that it is withdrawn.
 	Supersedes string `protobuf:"bytes,8,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
 	// The names of the parties that have yet to answer. Empty once the decision is closed.
-	AwaitedNames  []string `protobuf:"bytes,9,rep,name=awaited_names,json=awaitedNames,proto3" json:"awaited_names,omitempty"`
+	AwaitedNames []string `protobuf:"bytes,9,rep,name=awaited_names,json=awaitedNames,proto3" json:"awaited_names,omitempty"`
+	// The kind of the record record_id, and set with it. Each member chooses its own. The change of an erasure has it only
+	// with filter.kind, include_terms or a token that is limited to kinds, and that of a lost record never.
+	Kind          *string `protobuf:"bytes,10,opt,name=kind,proto3,oneof" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,12 +1308,21 @@ func (x *Decision) GetAwaitedNames() []string {
 	return nil
 }
 
+func (x *Decision) GetKind() string {
+	if x != nil && x.Kind != nil {
+		return *x.Kind
+	}
+	return ""
+}
+
 type ImportDecisionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opens the terms of another member's proposal, or of an own one whose record a restore has lost.
 	Disclosure []byte `protobuf:"bytes,1,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	// How long to wait for the proposal's block.
-	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The kind that the decision has at this member, unless the member keeps it already.
+	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1369,13 @@ func (x *ImportDecisionRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *ImportDecisionRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 type ImportDecisionResponse struct {
@@ -1525,7 +1544,9 @@ type DecisionFilter struct {
 	// A member that is the proposer or one of the rule's parties. A name selects every member that has it.
 	Party string `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
 	// Selects the decisions that are overdue. A deadline that passes is no change.
-	Overdue       bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Compared with Decision.kind.
+	Kind          string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1600,13 @@ func (x *DecisionFilter) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *DecisionFilter) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 type ListDecisionsRequest struct {
@@ -1726,7 +1754,7 @@ func (x *ListDecisionsResponse) GetLostRecordCount() uint64 {
 
 type WatchDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Applies to the state after each change. Erasures and lost records always pass.
+	// Applies to the state after each change. Erasures pass unless their kind differs, and lost records always do.
 	Filter *DecisionFilter `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The cursor of an earlier response, from any node. Empty starts at the beginning.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1734,8 +1762,10 @@ type WatchDecisionsRequest struct {
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Lets a response have cursor_suffix instead of cursor, whose size follows the number of members in the decisions.
 	AcceptCursorSuffix bool `protobuf:"varint,4,opt,name=accept_cursor_suffix,json=acceptCursorSuffix,proto3" json:"accept_cursor_suffix,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Adds the terms to each change, and their records to the access log.
+	IncludeTerms  bool `protobuf:"varint,5,opt,name=include_terms,json=includeTerms,proto3" json:"include_terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsRequest) Reset() {
@@ -1792,6 +1822,13 @@ func (x *WatchDecisionsRequest) GetFromNow() bool {
 func (x *WatchDecisionsRequest) GetAcceptCursorSuffix() bool {
 	if x != nil {
 		return x.AcceptCursorSuffix
+	}
+	return false
+}
+
+func (x *WatchDecisionsRequest) GetIncludeTerms() bool {
+	if x != nil {
+		return x.IncludeTerms
 	}
 	return false
 }
@@ -1881,7 +1918,13 @@ type DecisionChange struct {
 	// of the decision again: look up decision.id before acting on them. On an erasure it means that changes before it,
 	// even a commit, may never have been delivered: look up decision.record_id. The erasures of a barred member, and
 	// lost records, always have it, and can themselves repeat.
-	MayRepeat     bool `protobuf:"varint,5,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,5,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// Set by include_terms, except on erasures and lost records. A record that is erased by now has no terms, also in its
+	// earlier changes.
+	TermsState ContentState `protobuf:"varint,6,opt,name=terms_state,json=termsState,proto3,enum=lace.v1.ContentState" json:"terms_state,omitempty"`
+	Terms      []byte       `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Set with the terms of a trade.
+	Trade         *TradeLabel `protobuf:"bytes,8,opt,name=trade,proto3" json:"trade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1992,27 @@ func (x *DecisionChange) GetMayRepeat() bool {
 		return x.MayRepeat
 	}
 	return false
+}
+
+func (x *DecisionChange) GetTermsState() ContentState {
+	if x != nil {
+		return x.TermsState
+	}
+	return ContentState_CONTENT_STATE_UNSPECIFIED
+}
+
+func (x *DecisionChange) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *DecisionChange) GetTrade() *TradeLabel {
+	if x != nil {
+		return x.Trade
+	}
+	return nil
 }
 
 // ExportRequest selects one decision, an interval of the own chain, or an equivocation.
@@ -2222,7 +2286,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1a\n" +
 	"\bdisputed\x18\b \x01(\bR\bdisputed\x12\x16\n" +
-	"\x06counts\x18\t \x01(\bR\x06counts\"\xc0\x02\n" +
+	"\x06counts\x18\t \x01(\bR\x06counts\"\xe2\x02\n" +
 	"\bDecision\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rproposer_name\x18\x02 \x01(\tR\fproposerName\x12,\n" +
@@ -2234,12 +2298,16 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"supersedes\x18\b \x01(\tR\n" +
 	"supersedes\x12#\n" +
-	"\rawaited_names\x18\t \x03(\tR\fawaitedNames\"f\n" +
+	"\rawaited_names\x18\t \x03(\tR\fawaitedNames\x12\x17\n" +
+	"\x04kind\x18\n" +
+	" \x01(\tH\x00R\x04kind\x88\x01\x01B\a\n" +
+	"\x05_kind\"z\n" +
 	"\x15ImportDecisionRequest\x12\x1e\n" +
 	"\n" +
 	"disclosure\x18\x01 \x01(\fR\n" +
 	"disclosure\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"G\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\"G\n" +
 	"\x16ImportDecisionResponse\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\"r\n" +
 	"\x12GetDecisionRequest\x12-\n" +
@@ -2248,11 +2316,12 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x13GetDecisionResponse\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12)\n" +
-	"\x05trade\x18\x03 \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"p\n" +
+	"\x05trade\x18\x03 \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\x84\x01\n" +
 	"\x0eDecisionFilter\x12.\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x16.lace.v1.DecisionStateR\x06states\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\tR\x05party\x12\x18\n" +
-	"\aoverdue\x18\x03 \x01(\bR\aoverdue\"\x98\x01\n" +
+	"\aoverdue\x18\x03 \x01(\bR\aoverdue\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\"\x98\x01\n" +
 	"\x14ListDecisionsRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2262,24 +2331,29 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.lace.v1.DecisionR\tdecisions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
-	"\x11lost_record_count\x18\x04 \x01(\x04R\x0flostRecordCount\"\xad\x01\n" +
+	"\x11lost_record_count\x18\x04 \x01(\x04R\x0flostRecordCount\"\xd2\x01\n" +
 	"\x15WatchDecisionsRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x120\n" +
-	"\x14accept_cursor_suffix\x18\x04 \x01(\bR\x12acceptCursorSuffix\"\xb4\x01\n" +
+	"\x14accept_cursor_suffix\x18\x04 \x01(\bR\x12acceptCursorSuffix\x12#\n" +
+	"\rinclude_terms\x18\x05 \x01(\bR\fincludeTerms\"\xb4\x01\n" +
 	"\x16WatchDecisionsResponse\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.lace.v1.DecisionChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12*\n" +
 	"\x11lost_record_count\x18\x03 \x01(\x04R\x0flostRecordCount\x12#\n" +
-	"\rcursor_suffix\x18\x04 \x01(\tR\fcursorSuffix\"\xf8\x01\n" +
+	"\rcursor_suffix\x18\x04 \x01(\tR\fcursorSuffix\"\xf1\x02\n" +
 	"\x0eDecisionChange\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
 	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +
 	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
 	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xe9\x03\n" +
+	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\x126\n" +
+	"\vterms_state\x18\x06 \x01(\x0e2\x15.lace.v1.ContentStateR\n" +
+	"termsState\x12\x14\n" +
+	"\x05terms\x18\a \x01(\fR\x05terms\x12)\n" +
+	"\x05trade\x18\b \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xe9\x03\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -2373,6 +2447,7 @@ var file_lacev1_decisions_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),   // 33: google.protobuf.Timestamp
 	(*AppendRequest)(nil),           // 34: lace.v1.AppendRequest
 	(*AppendResponse)(nil),          // 35: lace.v1.AppendResponse
+	(ContentState)(0),               // 36: lace.v1.ContentState
 }
 var file_lacev1_decisions_proto_depIdxs = []int32{
 	3,  // 0: lace.v1.DiscloseRequest.parts:type_name -> lace.v1.Parts
@@ -2418,16 +2493,18 @@ var file_lacev1_decisions_proto_depIdxs = []int32{
 	17, // 40: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
 	16, // 41: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
 	1,  // 42: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
-	11, // 43: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
-	3,  // 44: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
-	33, // 45: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
-	33, // 46: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
-	3,  // 47: lace.v1.ExportRequest.kind_parts:type_name -> lace.v1.Parts
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	36, // 43: lace.v1.DecisionChange.terms_state:type_name -> lace.v1.ContentState
+	32, // 44: lace.v1.DecisionChange.trade:type_name -> lace.v1.TradeLabel
+	11, // 45: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
+	3,  // 46: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
+	33, // 47: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
+	33, // 48: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
+	3,  // 49: lace.v1.ExportRequest.kind_parts:type_name -> lace.v1.Parts
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }
@@ -2437,6 +2514,7 @@ func file_lacev1_decisions_proto_init() {
 	}
 	file_lacev1_inbox_proto_init()
 	file_lacev1_records_proto_init()
+	file_lacev1_decisions_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -615,7 +615,7 @@ type InboxEntry struct {
 	ReferenceHash string `protobuf:"bytes,5,opt,name=reference_hash,json=referenceHash,proto3" json:"reference_hash,omitempty"`
 	// Known only if this member has submitted the trade.
 	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	// Also known if the filter names it.
+	// Also known if the filter names it, or the token is limited to kinds.
 	Kind string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The proposal that holds the trade at this member, if there is one.
 	DecisionId    string `protobuf:"bytes,8,opt,name=decision_id,json=decisionId,proto3" json:"decision_id,omitempty"`
@@ -840,6 +840,7 @@ type ListInboxResponse struct {
 	// Whether the node stopped before the end. Such a page can be empty.
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// By the proposer's name, how many of its oldest entries the answering node has dropped because the inbox was full.
+	// It counts all kinds, so a token that is limited to kinds gets none.
 	DroppedCounts map[string]uint64 `protobuf:"bytes,4,rep,name=dropped_counts,json=droppedCounts,proto3" json:"dropped_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -31,8 +31,9 @@ func addDecisionFilterFlags(command *cobra.Command) func() (*lacev1.DecisionFilt
 	names := command.Flags().StringSlice("state", nil, "only these `states`: "+states)
 	party := command.Flags().String("party", "", "only decisions that this `member` has proposed or is a party of")
 	isOverdue := command.Flags().Bool("overdue", false, "only open decisions whose deadline has passed")
+	kind := command.Flags().String("kind", "", "only decisions of this `kind`")
 	return func() (*lacev1.DecisionFilter, error) {
-		filter := &lacev1.DecisionFilter{Party: *party, Overdue: *isOverdue}
+		filter := &lacev1.DecisionFilter{Party: *party, Overdue: *isOverdue, Kind: *kind}
 		for _, name := range *names {
 			state := lacev1.DecisionState_value[statePrefix+strings.ToUpper(strings.TrimSpace(name))]
 			if state == 0 {
@@ -65,7 +66,10 @@ func newDecisionListCommand(env *environment, use string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := env.printResult(listed, func(w io.Writer) { fmt.Fprintln(w, formatDecision(listed)) }); err != nil {
+			if err := env.printResult(
+				listed,
+				func(w io.Writer) { fmt.Fprintln(w, formatDecision(listed)+formatKind(listed)) },
+			); err != nil {
 				return err
 			}
 		}
@@ -92,6 +96,7 @@ func newDecisionWatchCommand(env *environment) *cobra.Command {
 	}
 	readFilter := addDecisionFilterFlags(command)
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "resume after this `cursor`")
+	command.Flags().BoolVar(&request.IncludeTerms, "terms", false, "print each change with the terms of its decision")
 	command.Flags().BoolVar(
 		&request.FromNow,
 		"from-now",
@@ -137,10 +142,15 @@ func writeChanges(w io.Writer, changes []*lacev1.DecisionChange) {
 		case change.GetMayRepeat():
 			event += " (may repeat a change from before a restore)"
 		}
+		if state := change.GetTermsState(); state == lacev1.ContentState_CONTENT_STATE_AVAILABLE {
+			event += fmt.Sprintf("  %q", change.GetTerms())
+		} else if state != 0 {
+			event += "  (terms " + formatEnum(state, "CONTENT_STATE_") + ")"
+		}
 		if change.GetDecision().GetId() == "" {
 			fmt.Fprintf(w, "%s  %s\n", change.GetDecision().GetRecordId(), event)
 		} else {
-			fmt.Fprintf(w, "%s  %s\n", formatDecision(change.GetDecision()), event)
+			fmt.Fprintf(w, "%s  %s%s\n", formatDecision(change.GetDecision()), event, formatKind(change.GetDecision()))
 		}
 	}
 }
@@ -170,7 +180,7 @@ func newDecisionShowCommand(env *environment) *cobra.Command {
 				}
 				fmt.Fprintf(w, "terms\t%q\n", response.GetTerms())
 				if shown.GetRecordId() != "" {
-					fmt.Fprintf(w, "kept in\t%s\n", shown.GetRecordId())
+					fmt.Fprintf(w, "kept in\t%s\nkind\t%q\n", shown.GetRecordId(), shown.GetKind())
 				}
 				writeVerdicts(w, shown.GetVerdicts())
 			})
@@ -179,12 +189,13 @@ func newDecisionShowCommand(env *environment) *cobra.Command {
 }
 
 func newDecisionImportCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	var kind string
+	command := &cobra.Command{
 		Use:   "import DISCLOSURE",
 		Short: "Keep and follow another member's proposal without answering it",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
-			request := &lacev1.ImportDecisionRequest{Wait: durationpb.New(blockWait)}
+			request := &lacev1.ImportDecisionRequest{Wait: durationpb.New(blockWait), Kind: kind}
 			if request.Disclosure, err = env.readText(arguments[0], maxDisclosureBytes); err != nil {
 				return err
 			}
@@ -195,10 +206,19 @@ func newDecisionImportCommand(env *environment) *cobra.Command {
 			return env.printResult(response, func(w io.Writer) { fmt.Fprintln(w, formatDecision(response.GetDecision())) })
 		}),
 	}
+	command.Flags().StringVar(&kind, "kind", "", "private `name` of the decision's type at this member")
+	return command
 }
 
 func formatDecision(shown *lacev1.Decision) string {
 	return fmt.Sprintf("%s  %s  %s", shown.GetId(), shown.GetProposerName(), formatState(shown))
+}
+
+func formatKind(shown *lacev1.Decision) string {
+	if shown.GetKind() == "" {
+		return ""
+	}
+	return fmt.Sprintf("  kind %q", shown.GetKind())
 }
 
 func formatState(shown *lacev1.Decision) string {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
 // tokenIDLength is the number of hexadecimal digits of a token's hash that identify it.
@@ -33,6 +34,8 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 	}
 	path := addTokenFileFlag(command)
 	rightNames := command.Flags().StringSlice("rights", nil, fmt.Sprintf("all, or any of %v", auth.AllRights()))
+	kinds := command.Flags().StringSlice("kinds", nil,
+		"limit the rights to the records of these `kinds`; \"all\" rights then exclude administer (default: every kind)")
 	days := command.Flags().Uint16("days", 0, "days until the token expires (default: never)")
 	keyNamespace := command.Flags().String("key-namespace", "",
 		"`name` that keeps the token's idempotency keys apart from those of other applications")
@@ -52,7 +55,15 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 			return err
 		}
 		secret, token := auth.GenerateToken(arguments[0], rights...)
-		token.KeyNamespace = *keyNamespace
+		if token.KeyNamespace = *keyNamespace; command.Flags().Changed("kinds") {
+			token.Kinds = kindset.Set{}
+			for _, kind := range *kinds {
+				token.Kinds = append(token.Kinds, strings.TrimSpace(kind))
+			}
+			if isAllRights(*rightNames) {
+				token.Rights = slices.DeleteFunc(rights, func(right auth.Right) bool { return right == auth.Administer })
+			}
+		}
 		if *days > 0 {
 			token.Expires = time.Now().UTC().AddDate(0, 0, int(*days)).Truncate(time.Second)
 		}
@@ -67,11 +78,13 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 	return command
 }
 
+func isAllRights(names []string) bool { return len(names) == 1 && strings.EqualFold(names[0], "all") }
+
 func parseRights(names []string) ([]auth.Right, error) {
 	if len(names) == 0 {
 		return nil, errors.New("--rights is empty")
 	}
-	if len(names) == 1 && strings.EqualFold(names[0], "all") {
+	if isAllRights(names) {
 		return auth.AllRights(), nil
 	}
 	rights := make([]auth.Right, len(names))
@@ -93,13 +106,17 @@ func newTokenListCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return env.printResult(map[string]any{"tokens": append([]auth.Token{}, tokens...)}, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tNAME\tRIGHTS\tEXPIRES")
+			fmt.Fprintln(w, "ID\tNAME\tRIGHTS\tEXPIRES\tKINDS")
 			for _, token := range tokens {
 				expiry := "never"
 				if !token.Expires.IsZero() {
 					expiry = token.Expires.Format(time.RFC3339)
 				}
-				fmt.Fprintf(w, "%s\t%q\t%v\t%s\n", getTokenID(token), token.Name, token.Rights, expiry)
+				kinds := "all"
+				if token.Kinds.IsLimited() {
+					kinds = fmt.Sprintf("%q", token.Kinds)
+				}
+				fmt.Fprintf(w, "%s\t%q\t%v\t%s\t%s\n", getTokenID(token), token.Name, token.Rights, expiry, kinds)
 			}
 		})
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -36,7 +37,7 @@ var lastStreamOrder atomic.Uint64
 
 func (s *recordService) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
 	record, err := s.parseRecord(ctx, request)
-	if err != nil {
+	if err = cmp.Or(err, checkKind(record.AllowedKinds, "kind", record.Kind)); err != nil {
 		return nil, err
 	}
 	result, err := s.appendRecord(ctx, record)
@@ -242,8 +243,10 @@ func (b *appendBatch) addPart(ctx context.Context, requests []*lacev1.AppendRequ
 		refusals:   make([]error, len(requests)),
 		records:    make([]sequencer.AppendRequest, 0, len(requests)),
 	}
+	kinds := getKinds(ctx)
 	for i, request := range requests {
-		record, err := parseRecord(ctx, request, keyPrefix)
+		record, err := parseRecord(ctx, request, keyPrefix, kinds)
+		err = cmp.Or(err, checkKind(kinds, "kind", record.Kind))
 		part.refusals[i] = err
 		if err == nil {
 			part.records = append(part.records, record)
@@ -309,6 +312,7 @@ func (s *recordService) getKeyPrefix(ctx context.Context) (string, error) {
 	return namespaceKeyPrefix + token.KeyNamespace + "/", nil
 }
 
+// parseRecord leaves checkKind to its caller.
 func (s *recordService) parseRecord(
 	ctx context.Context,
 	request *lacev1.AppendRequest,
@@ -317,13 +321,14 @@ func (s *recordService) parseRecord(
 	if err != nil {
 		return sequencer.AppendRequest{}, err
 	}
-	return parseRecord(ctx, request, keyPrefix)
+	return parseRecord(ctx, request, keyPrefix, getKinds(ctx))
 }
 
 func parseRecord(
 	ctx context.Context,
 	request *lacev1.AppendRequest,
 	keyPrefix string,
+	kinds kindset.Set,
 ) (sequencer.AppendRequest, error) {
 	record := sequencer.AppendRequest{Kind: request.GetKind(), Terms: request.GetTerms(), Payload: request.GetPayload()}
 	err := cmp.Or(request.Validate(), CheckReadable(ctx, len(record.Terms)+len(record.Payload)))
@@ -336,7 +341,7 @@ func parseRecord(
 	if key := request.GetIdempotencyKey(); key != "" {
 		record.IdempotencyKey, record.KeyOwner = keyPrefix+key, string(request.GetKeyOwner())
 	}
-	record.KeepsOrder, record.OmitsSignature = request.GetKeepsOrder(), request.GetOmitSignature()
+	record.KeepsOrder, record.OmitsSignature, record.AllowedKinds = request.GetKeepsOrder(), request.GetOmitSignature(), kinds
 	record.References, err = parseIDs("references", request.GetReferences())
 	return record, err
 }

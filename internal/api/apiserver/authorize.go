@@ -17,6 +17,8 @@ type policy struct {
 	right auth.Right
 	// acceptsAnyToken replaces right. A call of the class admission.Anonymous needs no token at all.
 	acceptsAnyToken bool
+	// kinds says why a token that is limited to kinds may make the call.
+	kinds kindRule
 	// needs is the state without which the node refuses the call.
 	needs nodeState
 	// showsDocuments is set if each response depends on the roster updates and proofs.
@@ -28,54 +30,80 @@ type policy struct {
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
-	lacev1.LaceServiceAppendProcedure:       {right: auth.Append, class: admission.Urgent, readsNoFile: true},
-	lacev1.LaceServiceBatchAppendProcedure:  {right: auth.Append, class: admission.Urgent, readsNoFile: true},
-	lacev1.LaceServiceStreamAppendProcedure: {right: auth.Append, class: admission.AppendStream, readsNoFile: true},
+	lacev1.LaceServiceAppendProcedure: {
+		right: auth.Append, kinds: kindsChecked, class: admission.Urgent, readsNoFile: true,
+	},
+	lacev1.LaceServiceBatchAppendProcedure: {
+		right: auth.Append, kinds: kindsChecked, class: admission.Urgent, readsNoFile: true,
+	},
+	lacev1.LaceServiceStreamAppendProcedure: {
+		right: auth.Append, kinds: kindsChecked, class: admission.AppendStream, readsNoFile: true,
+	},
 	// Each call of the stream has the policy of its own procedure.
-	lacev1.LaceServiceStreamCallsProcedure:    {acceptsAnyToken: true, class: admission.AppendStream, readsNoFile: true},
-	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Decision},
-	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Decision},
-	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Decision},
-	lacev1.LaceServiceGetDecisionProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
-	lacev1.LaceServiceListDecisionsProcedure:  {right: auth.ReadContent, needs: stateCurrent, showsDocuments: true},
+	lacev1.LaceServiceStreamCallsProcedure: {
+		acceptsAnyToken: true, kinds: kindsChecked, class: admission.AppendStream, readsNoFile: true,
+	},
+	lacev1.LaceServiceRecordProposalProcedure: {
+		right: auth.Append, kinds: kindsChecked, class: admission.Decision,
+	},
+	lacev1.LaceServiceImportDecisionProcedure: {
+		right: auth.Append, kinds: kindsChecked, needs: stateRecovered, class: admission.Decision,
+	},
+	lacev1.LaceServiceRecordVerdictProcedure: {
+		right: auth.Decide, kinds: kindsChecked, needs: stateRecovered, class: admission.Decision,
+	},
+	lacev1.LaceServiceGetDecisionProcedure: {right: auth.ReadHeaders, kinds: kindsChecked, needs: stateRecovered},
+	lacev1.LaceServiceListDecisionsProcedure: {
+		right: auth.ReadContent, kinds: kindsChecked, needs: stateCurrent, showsDocuments: true,
+	},
 	lacev1.LaceServiceWatchDecisionsProcedure: {
-		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
+		right: auth.ReadContent, kinds: kindsChecked, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetContentProcedure:    {right: auth.ReadContent},
-	lacev1.LaceServiceDiscloseProcedure:      {right: auth.ReadContent},
-	lacev1.LaceServiceEraseProcedure:         {right: auth.Erase, class: admission.Urgent},
-	lacev1.LaceServiceCountErasableProcedure: {right: auth.Erase, class: admission.Urgent},
-	lacev1.LaceServiceGetBlockProcedure:      {right: auth.ReadHeaders, needs: stateMarksCurrent},
-	lacev1.LaceServiceListBlocksProcedure:    {right: auth.ReadHeaders},
+	lacev1.LaceServiceGetContentProcedure:    {right: auth.ReadContent, kinds: kindsChecked},
+	lacev1.LaceServiceDiscloseProcedure:      {right: auth.ReadContent, kinds: kindsChecked},
+	lacev1.LaceServiceEraseProcedure:         {right: auth.Erase, kinds: kindsChecked, class: admission.Urgent},
+	lacev1.LaceServiceCountErasableProcedure: {right: auth.Erase, kinds: kindsChecked, class: admission.Urgent},
+	lacev1.LaceServiceGetBlockProcedure: {
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, needs: stateMarksCurrent,
+	},
+	lacev1.LaceServiceListBlocksProcedure: {right: auth.ReadHeaders, kinds: kindsChecked},
 	lacev1.LaceServiceWatchBlocksProcedure: {
-		right: auth.ReadHeaders,
-		needs: stateMarksCurrent,
-		class: admission.ReadStream,
+		right: auth.ReadHeaders, kinds: kindsChecked, needs: stateMarksCurrent, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetFrontierProcedure: {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceGetFrontierProcedure: {
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, needs: stateCurrent,
+	},
 	lacev1.LaceServiceWatchFrontierProcedure: {
-		right: auth.ReadHeaders,
-		needs: stateCurrent,
-		class: admission.ReadStream,
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, needs: stateCurrent, class: admission.ReadStream,
 	},
 	lacev1.LaceServiceGetWitnessesProcedure: {
-		right: auth.ReadHeaders, needs: stateCurrent, showsDocuments: true, class: admission.Traversal,
-	},
-	lacev1.LaceServiceCheckDisclosureProcedure: {right: auth.ReadHeaders, needs: stateMarksCurrent},
-	lacev1.LaceServiceListVerdictsProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
-	lacev1.LaceServiceExportProcedure: {
-		right: auth.ReadHeaders, needs: stateDocumentsCurrent, showsDocuments: true, class: admission.ReadStream,
-	},
-	lacev1.LaceServiceGetStatusProcedure: {right: auth.ReadHeaders, class: admission.Urgent, readsNoFile: true},
-	lacev1.LaceServiceGetRosterProcedure: {
 		right:          auth.ReadHeaders,
+		kinds:          kindsIrrelevant,
+		needs:          stateCurrent,
+		showsDocuments: true,
+		class:          admission.Traversal,
+	},
+	lacev1.LaceServiceCheckDisclosureProcedure: {
+		right: auth.ReadHeaders, kinds: kindsChecked, needs: stateMarksCurrent,
+	},
+	lacev1.LaceServiceListVerdictsProcedure: {
+		right: auth.ReadHeaders, kinds: kindsChecked, needs: stateRecovered,
+	},
+	lacev1.LaceServiceExportProcedure: {
+		right:          auth.ReadHeaders,
+		kinds:          kindsChecked,
 		needs:          stateDocumentsCurrent,
 		showsDocuments: true,
+		class:          admission.ReadStream,
+	},
+	lacev1.LaceServiceGetStatusProcedure: {
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, class: admission.Urgent, readsNoFile: true,
+	},
+	lacev1.LaceServiceGetRosterProcedure: {
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, needs: stateDocumentsCurrent, showsDocuments: true,
 	},
 	lacev1.LaceServiceListEvidenceProcedure: {
-		right:          auth.ReadHeaders,
-		needs:          stateDocumentsCurrent,
-		showsDocuments: true,
+		right: auth.ReadHeaders, kinds: kindsIrrelevant, needs: stateDocumentsCurrent, showsDocuments: true,
 	},
 	lacev1.LaceServiceSubmitUpdateProcedure:     {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceListAccessLogProcedure:    {right: auth.Administer},
@@ -84,23 +112,40 @@ var policies = map[string]policy{
 	lacev1.LaceServiceFinalizeUpgradeProcedure:  {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer, class: admission.Urgent},
 
-	lacev1.LaceServiceEnableInboxProcedure:  {right: auth.Append, needs: stateRecovered, class: admission.Decision},
-	lacev1.LaceServiceSubmitTradeProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Decision},
-	lacev1.LaceServiceOpenProposalProcedure: {right: auth.ReadContent, needs: stateRecovered},
-	lacev1.LaceServiceListInboxProcedure:    {right: auth.ReadContent, needs: stateCurrent, showsDocuments: true},
+	lacev1.LaceServiceEnableInboxProcedure: {
+		right: auth.Append, kinds: kindsIrrelevant, needs: stateRecovered, class: admission.Decision,
+	},
+	lacev1.LaceServiceSubmitTradeProcedure: {
+		right: auth.Decide, kinds: kindsChecked, needs: stateRecovered, class: admission.Decision,
+	},
+	lacev1.LaceServiceOpenProposalProcedure: {
+		right: auth.ReadContent, kinds: kindsChecked, needs: stateRecovered,
+	},
+	lacev1.LaceServiceListInboxProcedure: {
+		right: auth.ReadContent, kinds: kindsChecked, needs: stateCurrent, showsDocuments: true,
+	},
 	lacev1.LaceServiceWatchInboxProcedure: {
-		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
+		right: auth.ReadContent, kinds: kindsChecked, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
 
 	lacev1.BackupPath: {right: auth.Administer}, // and auth.ReadContent
 
 	healthv1.HealthCheckProcedure: {class: admission.Anonymous, readsNoFile: true},
 	healthv1.HealthWatchProcedure: {class: admission.AnonymousStream, readsNoFile: true},
-	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream, readsNoFile: true},
-	alphaReflectionProcedure:      {acceptsAnyToken: true, class: admission.ReadStream, readsNoFile: true},
+	reflectionProcedure: {
+		acceptsAnyToken: true, kinds: kindsIrrelevant, class: admission.ReadStream, readsNoFile: true,
+	},
+	alphaReflectionProcedure: {
+		acceptsAnyToken: true, kinds: kindsIrrelevant, class: admission.ReadStream, readsNoFile: true,
+	},
 }
 
 type sessionKey struct{}
+
+func getSession(ctx context.Context) *auth.Session {
+	session, _ := ctx.Value(sessionKey{}).(*auth.Session)
+	return session
+}
 
 // intercept enforces each procedure's policy and translates its error.
 func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
@@ -167,6 +212,9 @@ func (s *backend) checkAccess(ctx context.Context, required policy) (err error) 
 	default:
 		err = s.authorize(ctx, required.right)
 	}
+	if err == nil && required.kinds == kindsUnstated && !required.class.IsAnonymous() && getKinds(ctx).IsLimited() {
+		return connect.NewError(connect.CodePermissionDenied, "this call needs a token that is not limited to kinds")
+	}
 	return err
 }
 
@@ -180,9 +228,10 @@ func (s *backend) authorize(ctx context.Context, right auth.Right) error {
 }
 
 func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
-	session, _ := ctx.Value(sessionKey{}).(*auth.Session)
-	token, err := session.GetToken()
-	if err != nil {
+	token, err := getSession(ctx).GetToken()
+	if errors.Is(err, auth.ErrKindsChanged) {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	}
 	return token, nil

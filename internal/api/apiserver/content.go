@@ -68,13 +68,13 @@ func (s *recordService) checkOwnBlock(id block.ID) error {
 	return nil
 }
 
-// readContent returns an own record, whose size the call then holds in the response budget. Only the record
-// tells its size, so a call that must wait for that memory keeps the size alone, and reads again afterwards.
+// readContent returns an own record of an allowed kind, whose size the call then holds in the response budget. Only
+// the record tells its size, so a call that must wait for that memory keeps the size alone, and reads again afterwards.
 func (s *recordService) readContent(ctx context.Context, id block.ID) (sequencer.Content, error) {
 	if err := s.checkOwnBlock(id); err != nil {
 		return sequencer.Content{}, err
 	}
-	call := admission.GetCall(ctx)
+	call, allowed := admission.GetCall(ctx), getKinds(ctx)
 	type reading struct {
 		content      sequencer.Content
 		refusedBytes int64
@@ -85,7 +85,9 @@ func (s *recordService) readContent(ctx context.Context, id block.ID) (sequencer
 			// The callback decides, so that the records of many calls never wait for their goroutines.
 			s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
 				size := measureDisclosure(&content)
-				if _, refusal := call.Responses.TryReserve(size); refusal != nil {
+				if content.IsHiddenFrom(allowed) {
+					done(reading{}, newHiddenRecordError(allowed, id))
+				} else if _, refusal := call.Responses.TryReserve(size); refusal != nil {
 					done(reading{refusedBytes: size}, err)
 				} else {
 					done(reading{content: content}, err)

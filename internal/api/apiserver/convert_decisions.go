@@ -92,11 +92,12 @@ func (s standing) summarizeDecision(
 	now time.Time,
 ) *lacev1.Decision {
 	if current.Proposal == nil {
-		return &lacev1.Decision{RecordId: proposal.recordID}
+		return &lacev1.Decision{RecordId: proposal.recordID, Kind: current.Kind}
 	}
 	described := &lacev1.Decision{
 		Id: proposal.id, RecordId: proposal.recordID, ProposerName: proposal.proposerName, Rule: proposal.rule,
 		Supersedes: proposal.supersedes, State: lacev1.DecisionState(current.State), Overdue: current.IsOverdue(now),
+		Kind: current.Kind,
 	}
 	for _, party := range current.ListAwaited() {
 		described.AwaitedNames = append(described.AwaitedNames, s.getName(party))

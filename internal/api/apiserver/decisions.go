@@ -1,7 +1,9 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"crypto/cipher"
 	"slices"
 	"time"
 
@@ -31,14 +33,23 @@ func (s *decisionService) ImportDecision(
 	if err != nil {
 		return nil, err
 	}
+	kind := request.GetKind()
+	if kind == "" && proposal.record.Kind != nil {
+		kind = *proposal.record.Kind
+	}
+	if err := cmp.Or(
+		lacev1.CheckLimit("kind size in bytes", len(kind), block.MaxKindBytes), checkKind(getKinds(ctx), "kind", kind),
+	); err != nil {
+		return nil, err
+	}
 	if err := s.logIntent(ctx, "import", nil, proposal.ID); err != nil {
 		return nil, err
 	}
-	result := s.decisions.Import(ctx, proposal.disclosure)
+	result := s.decisions.Import(ctx, proposal.disclosure, kind)
 	if connect.CodeOf(result.Err) == connect.CodeFailedPrecondition {
 		// The refusal of an erased proposal rests on the absence of an own verdict from the graph.
 		if result.Err = s.waitForAdoptedBlocks(ctx); result.Err == nil {
-			result = s.decisions.Import(ctx, proposal.disclosure)
+			result = s.decisions.Import(ctx, proposal.disclosure, kind)
 		}
 	}
 	if result.Err == nil && result.IsDuplicate {
@@ -54,8 +65,9 @@ func (s *decisionService) ImportDecision(
 	if err != nil {
 		return nil, err
 	}
-	current.Record = result.ID
-	return &lacev1.ImportDecisionResponse{Decision: s.getStanding().describeDecision(current)}, nil
+	kept, err := s.decisions.FindOwnRecord(ctx, result.ID)
+	current.Record, current.Kind = result.ID, kept.Kind
+	return &lacev1.ImportDecisionResponse{Decision: s.getStanding().describeDecision(current)}, err
 }
 
 func (s *decisionService) GetDecision(
@@ -74,12 +86,15 @@ func (s *decisionService) GetDecision(
 	if err != nil {
 		return nil, err
 	}
-	current.Record = proposal.record
-	if proposal.record.Sequence == 0 && s.authorize(ctx, auth.ReadContent) == nil {
+	kept := proposal.record
+	if kept.ID.Sequence == 0 && s.authorize(ctx, auth.ReadContent) == nil {
 		err = admission.GetCall(ctx).RunInSlot(ctx, admission.Record, func() (err error) {
-			current.Record, err = s.decisions.FindRecord(ctx, proposal.Proposal)
+			kept, err = s.decisions.FindRecord(ctx, proposal.Proposal)
 			return err
 		})
+	}
+	if kept.ID.Sequence != 0 && getKinds(ctx).Allows(*kept.Kind) {
+		current.Record, current.Kind = kept.ID, kept.Kind
 	}
 	return &lacev1.GetDecisionResponse{
 		Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms, Trade: s.describeTrade(proposal.Proposal),
@@ -98,6 +113,9 @@ func (s *decisionService) parseDecisionFilter(
 	request *lacev1.DecisionFilter,
 ) (_ *decisionFilter, err error) {
 	filter := &decisionFilter{}
+	if filter.Kinds, err = selectKinds(ctx, "filter.kind", request.GetKind()); err != nil {
+		return nil, err
+	}
 	if request.GetOverdue() {
 		filter.OverdueAt = time.Now()
 	}
@@ -184,13 +202,25 @@ func (s *decisionService) WatchDecisions(
 	if err != nil {
 		return err
 	}
-	changes, err := s.decisions.Watch(ctx, request.GetCursor(), request.GetFromNow())
+	cursor, err := s.unsealCursor(ctx, request.GetCursor())
+	var cursorKey cipher.AEAD
+	if err == nil && getKinds(ctx).IsLimited() {
+		cursorKey, err = s.loadCursorCipher(ctx, true)
+	}
+	if err != nil {
+		return err
+	}
+	changes, err := s.decisions.Watch(ctx, cursor, request.GetFromNow())
 	if err != nil {
 		return err
 	}
 	defer changes.Close()
+	changes.Kinds, changes.IncludesTerms = filter.Kinds, request.GetIncludeTerms()
 	send := func(response *lacev1.WatchDecisionsResponse, shown []block.ID) error {
 		update := changes.TakeCursorUpdate(request.GetAcceptCursorSuffix() && s.isUpgradeFinalized())
+		if cursorKey != nil {
+			update.Text = sealCursor(cursorKey, update.Text)
+		}
 		if response.LostRecordCount = s.decisions.CountLostRecords(); update.IsSuffix {
 			response.CursorSuffix = update.Text
 		} else {
@@ -265,26 +295,37 @@ func (s *decisionService) readChanges(
 	if response = new(lacev1.WatchDecisionsResponse); changes.IsCurrent() {
 		return response, nil, false, nil
 	}
-	hasSkippedUnknownParty := false
-	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
-		budget := pageBudget{capacityBytes: capacityBytes}
-		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
-			if proposal := change.Decision.Proposal; proposal != nil && !filter.Selects(&change.Decision) {
-				unknown := describer.listUnknownParties(proposal)
-				hasSkippedUnknownParty = hasSkippedUnknownParty || len(unknown) > 0
-				if len(filter.Parties) == 0 || changes.DeferMembers(unknown) {
-					return true
+	hasSkippedUnknownParty, terms := false, termsReader{decisionService: s, changes: changes}
+	err = admission.GetCall(
+		ctx,
+	).FillPage(
+		ctx,
+		admission.Index,
+		terms.getMinPageBytes(),
+		func(capacityBytes int) (int, error) {
+			budget := pageBudget{capacityBytes: capacityBytes}
+			hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
+				if proposal := change.Decision.Proposal; proposal != nil && !filter.Selects(&change.Decision) {
+					unknown := describer.listUnknownParties(proposal)
+					hasSkippedUnknownParty = hasSkippedUnknownParty || len(unknown) > 0
+					if len(filter.Parties) == 0 || changes.DeferMembers(unknown) {
+						return true
+					}
 				}
-			}
-			described := describer.describeChange(change)
-			if !budget.admit(described) {
-				return false
-			}
-			response.Changes, shown = append(response.Changes, described), s.appendShown(shown, &change.Decision)
-			return true
-		})
-		return budget.usedBytes, err
-	})
+				described := describer.describeChange(change)
+				if !terms.addTerms(ctx, change, described) || !budget.admit(described) {
+					return false
+				}
+				terms.recordDelivery(change, described)
+				response.Changes, shown = append(response.Changes, described), s.appendShown(shown, &change.Decision)
+				return true
+			})
+			return budget.usedBytes, err
+		},
+	)
+	if err == nil {
+		err = terms.finishPage(ctx)
+	}
 	// An own record can reach this node before the admission of a party that it names.
 	if err == nil && hasSkippedUnknownParty {
 		err = s.awaitRosterForNames(ctx, filter.party.texts)

@@ -72,6 +72,9 @@ func (s *decisionService) CheckDisclosure(
 	if err != nil {
 		return nil, err
 	}
+	if _, err := s.authorizeDisclosure(ctx, disclosure); err != nil {
+		return nil, err
+	}
 	response := &lacev1.CheckDisclosureResponse{
 		Id:          disclosure.Block.String(),
 		CreatorName: s.getStanding().getName(disclosure.Block.Creator),

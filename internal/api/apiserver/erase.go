@@ -14,7 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-func (s *recordService) parseErasedIDs(texts []string) ([]block.ID, error) {
+func (s *recordService) parseErasedIDs(ctx context.Context, texts []string) ([]block.ID, error) {
 	if err := lacev1.CheckLimit("number of ids", len(texts), lacev1.MaxEraseIDs); err != nil {
 		return nil, err
 	}
@@ -25,14 +25,17 @@ func (s *recordService) parseErasedIDs(texts []string) ([]block.ID, error) {
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = s.checkOwnBlock(ids[i])
 	}
-	return ids, err
+	if err != nil {
+		return nil, err
+	}
+	return ids, s.authorizeRecords(ctx, ids)
 }
 
 func (s *recordService) CountErasable(
 	ctx context.Context,
 	request *lacev1.CountErasableRequest,
 ) (*lacev1.CountErasableResponse, error) {
-	ids, err := s.parseErasedIDs(request.GetIds())
+	ids, err := s.parseErasedIDs(ctx, request.GetIds())
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +44,7 @@ func (s *recordService) CountErasable(
 }
 
 func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
-	ids, err := s.parseErasedIDs(request.GetIds())
+	ids, err := s.parseErasedIDs(ctx, request.GetIds())
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,11 @@ func (s *decisionService) Export(
 			RecordedFrom:   from.AsTime(),
 			RecordedBefore: before.AsTime(),
 			Kind:           request.GetKind(),
+			AllowedKinds:   getKinds(ctx),
 		}
+	}
+	if _, err := selectKinds(ctx, "kind", request.GetKind()); err != nil {
+		return err
 	}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
@@ -313,13 +317,14 @@ func (e *exporter) writeLosses(ids []block.ID) error {
 	return nil
 }
 
-// visitRecords passes each page of records to visit, and holds its size in the response budget meanwhile.
+// visitRecords passes each page of records to visit, and holds its size in the response budget meanwhile. It omits
+// the kinds that the caller may not read, so the bundle shows those records as withheld even if they are erased.
 func (e *exporter) visitRecords(
 	ctx context.Context,
 	filter sequencer.RecordFilter,
 	visit func([]sequencer.Content) error,
 ) error {
-	call := admission.GetCall(ctx)
+	call, allowed := admission.GetCall(ctx), getKinds(ctx)
 	for hasMore := true; hasMore; {
 		var records sequencer.RecordPage
 		// The slot bounds the records that wait for their reservation. Only other exports need it.
@@ -330,6 +335,9 @@ func (e *exporter) visitRecords(
 			if records, err = e.listRecords(ctx, filter); err != nil {
 				return err
 			}
+			records.Records = slices.DeleteFunc(records.Records, func(record sequencer.Content) bool {
+				return record.IsHiddenFrom(allowed)
+			})
 			var size int64
 			for i := range records.Records {
 				size += measureDisclosure(&records.Records[i])

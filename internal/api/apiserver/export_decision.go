@@ -97,6 +97,11 @@ func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequ
 	if disclosure != nil && len(e.parts) > 0 {
 		return newInvalidArgument("set either parts or proposal.disclosure")
 	}
+	if disclosure != nil {
+		if _, err := e.authorizeDisclosure(ctx, disclosure); err != nil {
+			return err
+		}
+	}
 	stored, err := e.waitForBlock(ctx, id, deadline)
 	if err != nil {
 		return err
@@ -178,9 +183,9 @@ func (e *exporter) readDecisionRecord(ctx context.Context, id block.ID) (sequenc
 
 // discloseKept opens the terms of a proposal from the own record that keeps a copy. It returns nil if there is none.
 func (e *exporter) discloseKept(ctx context.Context, id block.ID) (*block.Disclosure, error) {
-	kept, record, err := e.decisions.FindKept(ctx, id)
+	kept, record, err := e.decisions.FindKept(ctx, id, getKinds(ctx))
 	if kept != nil {
-		e.unlogged = append(e.unlogged, record)
+		e.unlogged = append(e.unlogged, record.ID)
 	}
 	return kept, err
 }
@@ -285,6 +290,10 @@ func (e *exporter) discloseCommit(ctx context.Context, id block.ID, parts ...blo
 	if err != nil || len(page.Records) == 0 || page.Records[0].ID != id {
 		return nil, err
 	}
+	// A commit that names no kind belongs to its decision.
+	if commit := &page.Records[0]; commit.Metadata.Kind != decisions.DefaultKind && commit.IsHiddenFrom(getKinds(ctx)) {
+		return nil, nil //nolint:nilnil // The bundle leaves it unopened.
+	}
 	return openParts(&page.Records[0], parts), nil
 }
 
@@ -380,21 +389,21 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 // writeSubjectTerms opens the terms of a proposal if the own record that keeps them belongs to the period and the kind.
 func (e *exporter) writeSubjectTerms(ctx context.Context, subject block.ID) (err error) {
 	var disclosure *block.Disclosure
-	record := subject
+	record := decisions.KeptRecord{ID: subject}
 	if subject.Creator != e.Self.Member {
-		if disclosure, record, err = e.decisions.FindKept(ctx, subject); disclosure == nil {
+		if disclosure, record, err = e.decisions.FindKept(ctx, subject, getKinds(ctx)); disclosure == nil {
 			return err
 		}
 	}
 	filter := *e.period
-	filter.FirstSequence, filter.LastSequence = record.Sequence, record.Sequence
+	filter.FirstSequence, filter.LastSequence = record.ID.Sequence, record.ID.Sequence
 	filter.IncludesContent = disclosure == nil
 	page, err := e.listRecords(ctx, filter)
 	if err != nil || len(page.Records) == 0 {
 		return err
 	}
 	if disclosure != nil {
-		e.unlogged = append(e.unlogged, record)
+		e.unlogged = append(e.unlogged, record.ID)
 	} else if disclosure = e.discloseParts(&page.Records[0], []block.Part{block.PartTerms}); disclosure == nil {
 		return nil
 	}

@@ -91,8 +91,11 @@ type inboxFilter struct {
 
 // parseInboxFilter also logs the access, since the entries show who deals with this member.
 func (s *inboxService) parseInboxFilter(ctx context.Context, request *lacev1.InboxFilter) (_ *inboxFilter, err error) {
-	filter := &inboxFilter{Filter: matching.Filter{Kind: request.GetKind()}}
-	if err := lacev1.CheckLimit("filter.kind size in bytes", len(filter.Kind), block.MaxKindBytes); err != nil {
+	if err := lacev1.CheckLimit("filter.kind size in bytes", len(request.GetKind()), block.MaxKindBytes); err != nil {
+		return nil, err
+	}
+	filter := new(inboxFilter)
+	if filter.Kinds, err = selectKinds(ctx, "filter.kind", request.GetKind()); err != nil {
 		return nil, err
 	}
 	for _, state := range request.GetStates() {
@@ -124,7 +127,7 @@ func (s *inboxService) readEntries(
 	err := admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		entries, err := read(max(capacityBytes/inboxEntryBytes, 1))
 		for i := range entries {
-			described, shown = append(described, members.describeEntry(&entries[i], filter.Kind)), append(shown, entries[i].ID)
+			described, shown = append(described, members.describeEntry(&entries[i])), append(shown, entries[i].ID)
 		}
 		return len(entries) * inboxEntryBytes, err
 	})
@@ -134,10 +137,11 @@ func (s *inboxService) readEntries(
 	return described, s.awaitSecondHolder(ctx, shown...)
 }
 
-func (s standing) describeEntry(entry *matching.OpenEntry, kind string) *lacev1.InboxEntry {
+func (s standing) describeEntry(entry *matching.OpenEntry) *lacev1.InboxEntry {
 	described := &lacev1.InboxEntry{
 		Id: entry.ID.String(), ProposerName: s.getName(entry.ID.Creator), State: lacev1.InboxState(entry.State),
-		ExposedAt: timestamppb.New(entry.ExposedAt), ReferenceHash: hex.EncodeToString(entry.Label.Reference[:]), Kind: kind,
+		ExposedAt: timestamppb.New(entry.ExposedAt), ReferenceHash: hex.EncodeToString(entry.Label.Reference[:]),
+		Kind: entry.Kind,
 	}
 	if entry.Trade != nil {
 		described.Reference, described.Kind = entry.Trade.Reference.String(), entry.Trade.Kind
@@ -186,6 +190,9 @@ func (s *inboxService) ListInbox(
 	}
 	response := &lacev1.ListInboxResponse{Entries: entries, HasMore: page.HasMore, DroppedCounts: map[string]uint64{}}
 	response.Cursor = addCursorOwner(fmt.Sprintf("%s:%d", page.End.Proposer, page.End.Sequence), s.Self.Member.String())
+	if getKinds(ctx).IsLimited() {
+		return response, nil
+	}
 	for proposer, count := range page.DroppedCounts {
 		response.DroppedCounts[s.getStanding().getName(proposer)] += count
 	}

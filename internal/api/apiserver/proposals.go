@@ -27,7 +27,7 @@ func (s *decisionService) RecordProposal(
 	request *lacev1.RecordProposalRequest,
 ) (*lacev1.RecordProposalResponse, error) {
 	record, err := s.parseRecord(ctx, request.GetRecord())
-	if err != nil {
+	if err = cmp.Or(err, checkKind(record.AllowedKinds, "record.kind", record.Kind)); err != nil {
 		return nil, err
 	}
 	if len(record.Terms) == 0 {
@@ -106,8 +106,8 @@ func (s *decisionService) parseRule(
 type openedProposal struct {
 	*decision.Proposal
 	disclosure *block.Disclosure
-	// record is the own block from which the terms were read. It is zero if the request has brought them.
-	record block.ID
+	// record is the one from which the terms were read. If the request has brought them, it can only have the kind.
+	record decisions.KeptRecord
 }
 
 // readProposal is openProposal for a call that returns what the terms reveal.
@@ -126,7 +126,7 @@ func (s *decisionService) readProposal(
 	if err != nil {
 		return nil, err
 	}
-	return opened, s.logAccess(ctx, "read", "terms of a proposal", opened.record)
+	return opened, s.logAccess(ctx, "read", "terms of a proposal", opened.record.ID)
 }
 
 // openProposal takes the terms from the request's disclosure, or else from the own record that keeps them.
@@ -141,28 +141,34 @@ func (s *decisionService) openProposal(
 	}
 	opened := &openedProposal{disclosure: disclosure}
 	if disclosure == nil {
-		if opened.disclosure, opened.record, err = s.readKeptTerms(ctx, id); err != nil {
-			return nil, err
-		}
+		opened.disclosure, opened.record, err = s.readKeptTerms(ctx, id)
+	} else {
+		opened.record.Kind, err = s.authorizeDisclosure(ctx, disclosure)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if opened.Proposal, err = decision.OpenProposal(opened.disclosure); err != nil {
 		return nil, newInvalidArgument("proposal: %v", err)
 	}
 	// Any disclosed record can be answered. But the ID of an own verdict or import is a mistake for that of its proposal.
 	envelope, err := decision.DecodeEnvelope(id.Creator, opened.disclosure.Terms.Content)
-	if err == nil && opened.record == id && envelope.Subject != nil && envelope.Verdict != block.VerdictSupersede {
+	if err == nil && opened.record.ID == id && envelope.Subject != nil && envelope.Verdict != block.VerdictSupersede {
 		return nil, newInvalidArgument("block %s is a verdict or an import, not a proposal; pass the ID of its proposal", id)
 	}
 	return opened, err
 }
 
-func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+func (s *decisionService) readKeptTerms(
+	ctx context.Context,
+	id block.ID,
+) (*block.Disclosure, decisions.KeptRecord, error) {
 	absence := newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
 	if id.Creator == s.Self.Member {
 		parts := []block.Part{block.PartTerms}
 		content, err := s.readDisclosable(ctx, id, parts)
 		if err == nil || s.translateError(err).Code() == connect.CodeUnavailable {
-			return discloseContent(&content, parts), id, err
+			return discloseContent(&content, parts), decisions.KeptRecord{ID: id, Kind: new(content.Metadata.Kind)}, err
 		}
 		absence = err // unless an import has replaced a lost record
 	}
@@ -179,11 +185,11 @@ func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*bloc
 func (s *decisionService) findKeptTerms(
 	ctx context.Context,
 	id block.ID,
-) (disclosure *block.Disclosure, record block.ID, err error) {
+) (disclosure *block.Disclosure, record decisions.KeptRecord, err error) {
 	call := admission.GetCall(ctx)
 	var refusedBytes int64
 	read := func() (err error) {
-		if disclosure, record, err = s.decisions.ReadKept(ctx, id); err != nil || disclosure == nil {
+		if disclosure, record, err = s.decisions.ReadKept(ctx, id, getKinds(ctx)); err != nil || disclosure == nil {
 			return err
 		}
 		size := int64(len(disclosure.Terms.Content))
@@ -208,7 +214,7 @@ func (s *decisionService) findKeptTerms(
 		return nil, record, err
 	}
 	err = call.RunInSlot(ctx, admission.Record, func() (err error) {
-		disclosure, record, err = s.decisions.ReadKept(ctx, id)
+		disclosure, record, err = s.decisions.ReadKept(ctx, id, getKinds(ctx))
 		return err
 	})
 	return disclosure, record, err

@@ -36,6 +36,9 @@ func (s *blockService) newRecordPager(
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, err
 	}
+	if _, err := selectKinds(ctx, "filter.kind", request.GetKind()); err != nil {
+		return nil, err
+	}
 	isOtherMember := func(text string) bool {
 		return !slices.Contains(s.Replica.Roster().FindMemberIDs(text), s.Self.Member)
 	}
@@ -52,6 +55,7 @@ func (s *blockService) newRecordPager(
 		cursor:     cursor.HeadsOf(s.Self.Member),
 		filter: sequencer.RecordFilter{
 			FirstSequence: max(filter.FirstSequence, 1), LastSequence: filter.LastSequence, Kind: request.GetKind(),
+			AllowedKinds: getKinds(ctx),
 		},
 	}
 	for _, head := range p.cursor {

@@ -49,6 +49,9 @@ func (s *inboxService) parseTrade(
 	case deadline != nil:
 		trade.Deadline = deadline.AsTime()
 	}
+	if err := checkKind(getKinds(ctx), "trade.kind", trade.Kind); err != nil {
+		return nil, counterparty, err
+	}
 	if err := s.awaitRosterForNames(ctx, []string{counterpartyName}); err != nil {
 		return nil, counterparty, err
 	}
@@ -191,7 +194,7 @@ func (s *inboxService) OpenProposal(
 	if err := s.logAccess(ctx, "open", "", id); err != nil {
 		return nil, err
 	}
-	disclosure, err := s.inbox.Open(ctx, stored.Header, counterparty, trade)
+	disclosure, err := s.inbox.Open(ctx, stored.Header, counterparty, trade, getKinds(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,10 @@ func (s *decisionService) RecordVerdict(
 	if err != nil {
 		return nil, err
 	}
-	parsed.Disclosure, parsed.IsFromOwnRecord = proposal.disclosure, proposal.record.Sequence != 0
+	parsed.Disclosure, parsed.IsFromOwnRecord = proposal.disclosure, proposal.record.ID.Sequence != 0
+	if err := s.selectVerdictKind(ctx, &parsed, proposal); err != nil {
+		return nil, err
+	}
 	contentBytes := len(parsed.Record.Terms) + len(parsed.Record.Payload) + len(proposal.Terms) + maxEnvelopeBytes
 	if err := CheckReadable(ctx, contentBytes); err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
 // secretPrefix lets secret scanners recognize a leaked token.
@@ -23,6 +26,8 @@ var (
 	ErrMissingToken = errors.New(`request has no "Authorization: Bearer TOKEN" header`)
 	ErrUnknownToken = errors.New("bearer token is unknown")
 	ErrExpiredToken = errors.New("bearer token has expired")
+	// ErrKindsChanged ends a call whose token a reload has given other kinds. The caller may repeat it.
+	ErrKindsChanged = errors.New("the token's kinds have changed during the call")
 )
 
 var keyNamespacePattern = regexp.MustCompile(`^[\w.-]{0,64}$`)
@@ -34,6 +39,8 @@ type Token struct {
 	// SHA256 is the hexadecimal hash of the secret.
 	SHA256 string  `toml:"sha256" json:"sha256"`
 	Rights []Right `toml:"rights" json:"rights"`
+	// Kinds limits the rights to the records of these kinds. The previous release refuses a file with this key.
+	Kinds kindset.Set `toml:"kinds,omitempty" json:"kinds,omitempty"`
 	// KeyNamespace keeps the idempotency keys of its tokens apart from those of all others. It may be empty.
 	KeyNamespace string `toml:"key_namespace,omitempty" json:"key_namespace,omitempty"`
 	// Expires is when the token stops working; the zero time means never.
@@ -42,6 +49,23 @@ type Token struct {
 
 // Has reports whether the token grants right.
 func (t *Token) Has(right Right) bool { return slices.Contains(t.Rights, right) }
+
+func (t *Token) checkKinds() error {
+	switch {
+	case !t.Kinds.IsLimited():
+		return nil
+	case len(t.Kinds) == 0:
+		return errors.New("kinds is empty; omit it to allow all kinds")
+	case t.Has(Administer):
+		return fmt.Errorf("the right %q cannot be limited to kinds: the access log and backups cover all records", Administer)
+	}
+	for _, kind := range t.Kinds {
+		if kind == "" || len(kind) > block.MaxKindBytes {
+			return fmt.Errorf("kinds has %.64q, expected 1 to %d bytes", kind, block.MaxKindBytes)
+		}
+	}
+	return nil
+}
 
 // GenerateToken returns a new secret and the description that a node stores.
 func GenerateToken(name string, rights ...Right) (secret string, token Token) {
@@ -93,6 +117,9 @@ func (a *Authenticator) Replace(tokens []Token) error {
 				return fmt.Errorf("token %q: %w", token.Name, err)
 			}
 		}
+		if err := token.checkKinds(); err != nil {
+			return fmt.Errorf("token %q: %w", token.Name, err)
+		}
 		byHash[[sha256.Size]byte(hash)] = &token
 	}
 	a.tokens.Store(&byHash)
@@ -110,13 +137,22 @@ type Session struct {
 	authenticator *Authenticator
 	isBearer      bool
 	hash          [sha256.Size]byte
+	// kinds are those of the token at the start of the call.
+	kinds kindset.Set
 }
 
 // NewSession returns the session for the value of an Authorization header.
 func (a *Authenticator) NewSession(authorization string) *Session {
 	secret, err := ParseBearer(authorization)
-	return &Session{authenticator: a, isBearer: err == nil, hash: sha256.Sum256([]byte(secret))}
+	s := &Session{authenticator: a, isBearer: err == nil, hash: sha256.Sum256([]byte(secret))}
+	if token, err := s.findToken(); err == nil {
+		s.kinds = token.Kinds
+	}
+	return s
 }
+
+// GetKinds returns the kinds of every token that GetToken returns.
+func (s *Session) GetKinds() kindset.Set { return s.kinds }
 
 // ParseBearer returns the secret in the value of an Authorization header, or ErrMissingToken.
 func ParseBearer(authorization string) (secret string, err error) {
@@ -129,6 +165,14 @@ func ParseBearer(authorization string) (secret string, err error) {
 
 // GetToken returns the session's token, if it is valid now. The caller must not modify it.
 func (s *Session) GetToken() (*Token, error) {
+	token, err := s.findToken()
+	if err == nil && !slices.Equal(token.Kinds, s.kinds) {
+		return nil, ErrKindsChanged
+	}
+	return token, err
+}
+
+func (s *Session) findToken() (*Token, error) {
 	if !s.isBearer {
 		return nil, ErrMissingToken
 	}

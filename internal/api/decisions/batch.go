@@ -91,10 +91,10 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 	}
 	if proposal := source.getKeptProposal(); proposal != nil {
 		proposal.Terms = nil
-		b.added = append(
-			b.added,
-			&row{record: source.ID, proposal: proposal, isKeptAgain: source.followsErasedImport(proposal)},
-		)
+		b.added = append(b.added, &row{
+			record: source.ID, proposal: proposal, kind: new(source.Metadata.Kind),
+			isKeptAgain: source.followsErasedImport(proposal),
+		})
 	}
 	if source.State == sequencer.ContentErased && isDecisionRecord(&source.Content) {
 		b.erased = append(b.erased, source)

@@ -28,7 +28,7 @@ const (
 // Change is one event in the life of a decision.
 type Change struct {
 	Kind ChangeKind
-	// Decision is as of the change. If Kind is Erased or Lost, only its Record is set.
+	// Decision is as of the change. If Kind is Erased or Lost, only its Record and its Kind can be set.
 	Decision Decision
 	// PreviousState is 0 if Kind is Added, Erased or Lost.
 	PreviousState decision.State

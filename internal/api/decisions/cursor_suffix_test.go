@@ -56,7 +56,7 @@ func (n *node) importFromAll() (proposals []*block.Disclosure) {
 	for member := 1; member < len(n.chains); member++ {
 		proposals = append(proposals, n.proposeAs(member, n.newRule(1, 0, 1+member%(len(n.chains)-1))))
 		n.receive(n.chains[member])
-		must(n, n.Import(n.Context(), proposals[member-1]).Err)
+		must(n, n.Import(n.Context(), proposals[member-1], "").Err)
 	}
 	n.receive(n.chains...)
 	return proposals

@@ -73,7 +73,7 @@ func TestCopyOfAnOpenProposalIsErasableOnlyWithAbandon(t *testing.T) {
 			n.receive(n.chains[1])
 			var kept []block.ID
 			if scenario.isImported {
-				kept = append(kept, n.Import(t.Context(), proposal).ID)
+				kept = append(kept, n.Import(t.Context(), proposal, "").ID)
 			}
 			if scenario.verdict != 0 {
 				kept = append(kept, testnetwork.Must(n.decideOn(proposal, scenario.verdict)).ID) // which stays unpublished

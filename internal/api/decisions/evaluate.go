@@ -19,6 +19,8 @@ type Decision struct {
 	Answers []Answer
 	// Record is the own block that keeps the terms. It is zero if that was not looked up, or there is none.
 	Record block.ID
+	// Kind is that of Record, or nil if it was not looked up.
+	Kind *string
 }
 
 // FindAnswer returns the answer of member that counts, or nil. An approval that the commit names precedes

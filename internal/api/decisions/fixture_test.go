@@ -126,13 +126,14 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 		done([]sequencer.AppendResult{result})
 		return
 	}
-	added := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, request.Terms, nil))
+	metadata := block.Metadata{Kind: request.Kind}
+	added := testnetwork.Must(block.NewRecord(rand.Reader, metadata, request.Terms, nil))
 	digests := added.Digests(s.chain.Head().Creator)
 	s.chain.AppendHeader(block.Header{Commitment: digests.Commitment(s.chain.Head().Creator), Tags: request.Tags})
 	s.records = append(s.records, sequencer.Content{
 		ID: s.chain.Head(), State: sequencer.ContentAvailable, Record: *added, Digests: digests,
 		Key: ownchain.HashKey(request.IdempotencyKey), Tags: request.Tags, References: request.References,
-		TermsBytes: len(request.Terms),
+		TermsBytes: len(request.Terms), Metadata: metadata,
 	})
 	s.keys[request.IdempotencyKey] = s.chain.Head().Sequence
 	done([]sequencer.AppendResult{{ID: s.chain.Head()}})

@@ -131,7 +131,7 @@ func TestStreamEndsInTheEvaluatedStateOnNodesWithDifferentMainBranches(t *testin
 			var proposals []*block.Disclosure
 			for i := range 12 {
 				proposals = append(proposals, w.proposeAs(1+i%2, w.newRule(1, 2-i%2)))
-				must(t, nodes[0].Import(t.Context(), proposals[i]).Err)
+				must(t, nodes[0].Import(t.Context(), proposals[i], "").Err)
 			}
 			chains := append(slices.Clone(w.chains), w.chains[1].Fork(w.chains[1].Head().Sequence))
 			answerRandomly := func(chain *testnetwork.Chain) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -35,49 +36,73 @@ func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, ter
 
 func addSalt(key string, termsSalt block.Salt) string { return key + "/" + termsSalt.String() }
 
-// FindRecord returns the own block that keeps the terms of proposal, or a zero ID.
-func (s *Service) FindRecord(ctx context.Context, proposal *decision.Proposal) (block.ID, error) {
-	if id := proposal.ID; id.Creator == s.self {
-		page, err := s.chain.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
-		if err != nil {
-			return block.ID{}, err
-		}
-		if len(page.Records) > 0 && page.Records[0].ID == id && page.Records[0].State == sequencer.ContentAvailable {
-			return id, nil
-		}
+// KeptRecord is the own record that keeps a decision, and gives it its kind.
+type KeptRecord struct {
+	// ID is zero if there is no such record, or if it is erased.
+	ID block.ID
+	// Kind outlives the erasure. It is nil if there has been no such record.
+	Kind *string
+}
+
+// FindRecord returns the own record that keeps the terms of proposal.
+func (s *Service) FindRecord(ctx context.Context, proposal *decision.Proposal) (KeptRecord, error) {
+	if own, err := s.FindOwnRecord(ctx, proposal.ID); own.Kind != nil || err != nil {
+		return own, err
 	}
 	return s.findCopy(ctx, proposal)
 }
 
-// findCopy returns the own block that keeps a copy of a proposal, or a zero ID. It needs no stored states.
-func (s *Service) findCopy(ctx context.Context, proposal *decision.Proposal) (block.ID, error) {
+// FindOwnRecord returns the record of block id, if that is an own one.
+func (s *Service) FindOwnRecord(ctx context.Context, id block.ID) (found KeptRecord, _ error) {
+	if id.Creator != s.self {
+		return found, nil
+	}
+	page, err := s.chain.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
+	if len(page.Records) > 0 && page.Records[0].ID == id && page.Records[0].State.HasMetadata() {
+		if found.Kind = new(page.Records[0].Metadata.Kind); page.Records[0].State == sequencer.ContentAvailable {
+			found.ID = id
+		}
+	}
+	return found, err
+}
+
+// findCopy returns the own record that keeps a copy of a proposal. It needs no stored states.
+func (s *Service) findCopy(ctx context.Context, proposal *decision.Proposal) (erased KeptRecord, _ error) {
 	for _, prefix := range []string{keepingKeyPrefix, verdictKeyPrefix} {
 		key, err := s.selectKey(ctx, prefix, proposal)
 		if err != nil {
-			return block.ID{}, err
+			return KeptRecord{}, err
 		}
 		candidate, err := s.chain.readByKey(ctx, key)
 		if candidate == nil {
-			return block.ID{}, err
+			return erased, err
 		}
-		if kept := candidate.envelope; kept != nil && kept.Copy != nil && kept.Copy.Block == proposal.ID {
-			return candidate.ID, nil
+		kept, kind := candidate.envelope, new(candidate.Metadata.Kind)
+		if kept != nil && kept.Copy != nil && kept.Copy.Block == proposal.ID {
+			return KeptRecord{candidate.ID, kind}, nil
+		}
+		if kept == nil && prefix == keepingKeyPrefix {
+			erased.Kind = kind
 		}
 	}
-	return block.ID{}, nil
+	return erased, nil
 }
 
 // FindKept returns the disclosure of a proposal and the own block that keeps a copy of it. The
-// disclosure is nil if the member has never kept it, or has erased it.
-func (s *Service) FindKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+// disclosure is nil if the member has never kept it, has erased it, or keeps it under a kind that is not allowed.
+func (s *Service) FindKept(
+	ctx context.Context,
+	id block.ID,
+	allowed kindset.Set,
+) (*block.Disclosure, KeptRecord, error) {
 	// The own chain confirms what is found, so only an absence needs current states.
-	if disclosure, record, err := s.ReadKept(ctx, id); disclosure != nil {
+	if disclosure, record, err := s.ReadKept(ctx, id, allowed); disclosure != nil {
 		return disclosure, record, err
 	}
 	if err := s.CatchUp(ctx); err != nil {
-		return nil, block.ID{}, err
+		return nil, KeptRecord{}, err
 	}
-	return s.ReadKept(ctx, id)
+	return s.ReadKept(ctx, id, allowed)
 }
 
 // CatchUp waits until the stored states reflect every acknowledged append and erasure.
@@ -87,7 +112,11 @@ func (s *Service) CatchUp(ctx context.Context) error {
 }
 
 // ReadKept is FindKept without its wait. Its absences and errors hold only after CatchUp.
-func (s *Service) ReadKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+func (s *Service) ReadKept(
+	ctx context.Context,
+	id block.ID,
+	allowed kindset.Set,
+) (*block.Disclosure, KeptRecord, error) {
 	generation := s.tracker.result.Load().generation
 	var sequences []uint64
 	err := s.database.read(generation, func(stored tables) error {
@@ -98,13 +127,13 @@ func (s *Service) ReadKept(ctx context.Context, id block.ID) (*block.Disclosure,
 	})
 	for i := 0; i < len(sequences) && err == nil; i++ {
 		var kept *record
-		if kept, err = s.chain.readRecord(ctx, sequences[i]); kept == nil {
+		if kept, err = s.chain.readRecord(ctx, sequences[i]); kept == nil || kept.IsHiddenFrom(allowed) {
 			continue
 		}
 		if disclosure := kept.getKeptDisclosure(); disclosure != nil && disclosure.Block == id {
 			disclosure.Terms.Content = bytes.Clone(disclosure.Terms.Content) // releases the record's payload
-			return disclosure, kept.ID, nil
+			return disclosure, KeptRecord{kept.ID, new(kept.Metadata.Kind)}, nil
 		}
 	}
-	return nil, block.ID{}, err
+	return nil, KeptRecord{}, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
 // ListRequest selects the decisions of one page. Zero fields select all.
@@ -17,12 +18,21 @@ type ListRequest struct {
 	// OverdueAt selects the decisions that are not closed and have an earlier deadline.
 	OverdueAt     time.Time
 	IsNewestFirst bool
+	// Kinds hides the other decisions of a list, also from its page boundaries. Selects ignores it.
+	Kinds kindset.Set
 	// StartSequence is the first own block to look at.
 	StartSequence uint64
 }
 
 func (r *ListRequest) selectsState(state decision.State) bool {
 	return len(r.States) == 0 || slices.Contains(r.States, state)
+}
+
+func (r *ListRequest) getSequenceAfter(listed *row) uint64 {
+	if r.IsNewestFirst {
+		return listed.record.Sequence - 1
+	}
+	return listed.record.Sequence + 1
 }
 
 // selectFirst returns up to limit distinct sequences, in the order of the request.
@@ -55,23 +65,28 @@ func (s *Service) List(
 	if err != nil {
 		return 0, false, err
 	}
-	var rows []*row
 	var saved checkpoint
 	var pending reevaluations
-	err = s.database.read(head.generation, func(stored tables) (err error) {
-		if saved, err = stored.getLatestCheckpoint(); err == nil {
-			pending = stored.getReevaluations()
-			rows, err = stored.getRows(s.listCandidates(stored, &request, limit+1))
-		}
-		return err
-	})
+	rows, err := s.collectAllowedRows(
+		ctx,
+		request,
+		limit+1,
+		func(request *ListRequest, count int) (rows []*row, err error) {
+			err = s.database.read(head.generation, func(stored tables) (err error) {
+				if saved, err = stored.getLatestCheckpoint(); err == nil {
+					pending = stored.getReevaluations()
+					rows, err = stored.getRows(s.listCandidates(stored, request, count))
+				}
+				return err
+			})
+			return rows, err
+		},
+	)
 	if err != nil || len(rows) == 0 {
 		return request.StartSequence, false, err
 	}
 	hasMore, rows = len(rows) > limit, rows[:min(limit, len(rows))]
-	if next = rows[len(rows)-1].record.Sequence + 1; request.IsNewestFirst {
-		next = rows[len(rows)-1].record.Sequence - 1
-	}
+	next = request.getSequenceAfter(rows[len(rows)-1])
 	if rows, err = s.refreshRows(ctx, rows, saved.position, pending); err != nil {
 		return 0, false, err
 	}
@@ -81,7 +96,7 @@ func (s *Service) List(
 		if evaluated[i], err = s.decide(listed.proposal, listed.answers, all); err != nil {
 			return 0, false, err
 		}
-		evaluated[i].Record = listed.record
+		evaluated[i].Record, evaluated[i].Kind = listed.record, listed.kind
 	}
 	if err := s.nameOwnApprovals(ctx, evaluated...); err != nil {
 		return 0, false, err

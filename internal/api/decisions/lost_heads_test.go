@@ -154,7 +154,7 @@ func TestEveryChangeOfADecisionFromBeforeALostHeadIsFlagged(t *testing.T) {
 			w := newWorld(t, 4)
 			before, after := w.startNode(), w.startNode()
 			proposal := w.proposeAs(proposer, w.newRule(1, 0, party, otherParty))
-			imported := before.Import(t.Context(), proposal).ID
+			imported := before.Import(t.Context(), proposal, "").ID
 			lost := w.chains[test.lostMember].Fork(w.chains[test.lostMember].Head().Sequence)
 			if test.lostMember == party {
 				answer(lost, proposal, block.VerdictApprove)
@@ -176,7 +176,7 @@ func TestEveryChangeOfADecisionFromBeforeALostHeadIsFlagged(t *testing.T) {
 			// These blocks follow the lost head's sequence.
 			w.chains[test.lostMember].Extend(3)
 			later := w.proposeAs(proposer, w.newRule(1, 0, party, otherParty))
-			must(t, after.Import(t.Context(), later).Err)
+			must(t, after.Import(t.Context(), later, "").Err)
 			for _, answered := range []*block.Disclosure{proposal, later} {
 				answer(w.chains[test.approver], answered, block.VerdictApprove)
 				answer(w.chains[proposer], answered, block.VerdictCommit)
@@ -201,7 +201,7 @@ func TestEveryChangeOfADecisionFromBeforeALostHeadIsFlagged(t *testing.T) {
 
 func importAfterRestore(n *node, proposal *block.Disclosure, _ block.ID) {
 	n.restoreEmptyBackup()
-	must(n, n.Import(n.Context(), proposal).Err)
+	must(n, n.Import(n.Context(), proposal, "").Err)
 }
 
 func rejectAfterErasure(n *node, proposal *block.Disclosure, imported block.ID) {

@@ -121,10 +121,14 @@ func (w *Stream) listNotices(stored tables) (listed []notice) {
 	return listed
 }
 
-func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
+func (w *Stream) deliverNotices(ctx context.Context, listed []notice, deliver func(*Change) bool) error {
 	for _, next := range listed {
-		if !deliver(&Change{Kind: next.kind, Decision: Decision{Record: next.record}, MayRepeat: true}) {
-			return
+		w.records.upcoming = append(w.records.upcoming, next.record.Sequence)
+	}
+	for _, next := range listed {
+		change := &Change{Kind: next.kind, Decision: Decision{Record: next.record}, MayRepeat: true}
+		if isPassed, err := w.deliverIfAllowed(ctx, change, deliver); !isPassed {
+			return err
 		}
 		w.cursor.notices = next.passed
 		// The reader may drop the decision, so it is sent again if an import or a newer backup returns it.
@@ -132,6 +136,7 @@ func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
 			earlier.hasErasure = true
 		}
 	}
+	return nil
 }
 
 // waitForNotices waits until a barred member's node has found as many erasures as the cursor has passed at a sibling.

@@ -13,9 +13,9 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// defaultKind is the kind of an import, and of a verdict that names none. A kind outlives an erasure, so it
+// DefaultKind is the kind of an import or a verdict that names none. A kind outlives an erasure, so it
 // does not say which verdict the record gives.
-const defaultKind = "decision"
+const DefaultKind = "decision"
 
 // drawDecoyTag returns a tag that nobody recognizes. With it, a proposal or an import has the header of a verdict.
 func drawDecoyTag() []block.Tag {
@@ -35,7 +35,8 @@ func (s *Service) Propose(
 		if request.IdempotencyKey == "" {
 			return sequencer.AppendResult{Err: names.Ambiguity}
 		}
-		if original, err := s.chain.readByKey(ctx, request.IdempotencyKey); original == nil {
+		filter := sequencer.RecordFilter{IdempotencyKey: request.IdempotencyKey, AllowedKinds: request.AllowedKinds}
+		if original, err := s.chain.readFirst(ctx, filter); original == nil {
 			return sequencer.AppendResult{Err: cmp.Or(err, names.Ambiguity)}
 		}
 	}
@@ -77,13 +78,13 @@ func (s *Service) checkImportable(ctx context.Context, id block.ID) error {
 	return err
 }
 
-// Import keeps a proposal, given its verified disclosure. The result has the own block that keeps it.
-func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequencer.AppendResult {
+// Import keeps a proposal, given its verified disclosure. kind may be empty. The result has the own block that keeps it.
+func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure, kind string) sequencer.AppendResult {
 	id := disclosure.Block
 	if err := s.checkImportable(ctx, id); err != nil {
 		return sequencer.AppendResult{Err: err}
 	}
-	result, isErased := s.importUnder(ctx, keepingKeyPrefix, disclosure)
+	result, isErased := s.importUnder(ctx, keepingKeyPrefix, disclosure, kind)
 	if !isErased {
 		return result
 	}
@@ -92,7 +93,7 @@ func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequ
 	case err != nil:
 		return sequencer.AppendResult{Err: err}
 	case isLost:
-		result, _ = s.importUnder(ctx, verdictKeyPrefix, disclosure)
+		result, _ = s.importUnder(ctx, verdictKeyPrefix, disclosure, kind)
 	}
 	return result
 }
@@ -103,6 +104,7 @@ func (s *Service) importUnder(
 	ctx context.Context,
 	keyPrefix string,
 	disclosure *block.Disclosure,
+	kind string,
 ) (result sequencer.AppendResult, isErased bool) {
 	id := disclosure.Block
 	proposal, err := decision.OpenProposal(disclosure)
@@ -114,7 +116,7 @@ func (s *Service) importUnder(
 		return sequencer.AppendResult{Err: err}, false
 	}
 	result = s.chain.append(ctx, sequencer.AppendRequest{
-		Kind:           selectKind(proposal),
+		Kind:           cmp.Or(kind, selectKind(proposal)),
 		Terms:          (&decision.Envelope{Subject: &id, Copy: disclosure}).Encode(),
 		Tags:           drawDecoyTag(),
 		IdempotencyKey: key,
@@ -129,10 +131,10 @@ func (s *Service) importUnder(
 		}
 	}
 	kept, err := s.findCopy(ctx, proposal)
-	if isErased = err == nil && kept.Sequence == 0; isErased {
+	if isErased = err == nil && kept.ID.Sequence == 0; isErased {
 		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
 	}
-	return sequencer.AppendResult{ID: kept, IsDuplicate: true, Err: err}, isErased
+	return sequencer.AppendResult{ID: kept.ID, IsDuplicate: true, Err: err}, isErased
 }
 
 // hasLostVerdict reports whether the graph has an own answer to another member's proposal whose record a restore has lost.

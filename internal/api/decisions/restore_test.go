@@ -84,7 +84,7 @@ func TestStatesThatOutliveARestoreAreRebuilt(t *testing.T) {
 			t.Errorf("list is %v, expected %v", listed, c.expected)
 		}
 	}
-	must(t, n.Import(t.Context(), first).Err)
+	must(t, n.Import(t.Context(), first, "").Err)
 	n.receive(n.chains...)
 	reader.expectState(n, first, decision.Approved) // and no change repeats
 }
@@ -119,7 +119,7 @@ func TestErasureThatARestoreRepeatsReachesListsAndWatches(t *testing.T) {
 func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {
 	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
 	before, after, own := n.proposeAs(1, n.newRule(1, 0)), n.proposeAs(1, n.newRule(1, 0)), n.propose(n.newRule(1, 1))
-	if err := n.Import(t.Context(), own).Err; connect.CodeOf(err) != connect.CodeInvalidArgument {
+	if err := n.Import(t.Context(), own, "").Err; connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("import of an available own proposal returns %v, expected invalid_argument", err)
 	}
 	testnetwork.Must(n.decideOn(before, block.VerdictApprove))
@@ -137,7 +137,7 @@ func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {
 	reader.read(n, 100)
 	laterReader.read(n, 100)
 	for _, proposal := range []*block.Disclosure{before, after, own} {
-		must(t, n.Import(t.Context(), proposal).Err)
+		must(t, n.Import(t.Context(), proposal, "").Err)
 	}
 	n.receive(n.chains...)
 	changes, _ := n.readChanges(reader.cursor, 100)
@@ -161,17 +161,17 @@ func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {
 func TestImportReplacesALostVerdictThatFollowedAnErasedImport(t *testing.T) {
 	n, reader := newWorld(t, 2).startNode(), newLedger(t)
 	proposal := n.proposeAs(1, n.newRule(1, 0))
-	imported := n.Import(t.Context(), proposal)
+	imported := n.Import(t.Context(), proposal, "")
 	restored := n.own.takeBackup()
 	n.own.erase(imported.ID)
-	if err := n.Import(t.Context(), proposal).Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
+	if err := n.Import(t.Context(), proposal, "").Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Errorf("an import after the erasure returns %v, expected failed_precondition", err)
 	}
 	testnetwork.Must(n.decideOn(proposal, block.VerdictApprove))
 	n.receive(n.chains...)
 	reader.readAll(n)
 	n.restoreBackup(restored, false)
-	second, retry := n.Import(t.Context(), proposal), n.Import(t.Context(), proposal)
+	second, retry := n.Import(t.Context(), proposal, ""), n.Import(t.Context(), proposal, "")
 	if second.Err != nil || retry.Err != nil || retry.ID != second.ID {
 		t.Fatalf("imports after the restore return %+v and %+v, expected one block", second, retry)
 	}
@@ -181,7 +181,7 @@ func TestImportReplacesALostVerdictThatFollowedAnErasedImport(t *testing.T) {
 		t.Errorf("watch ends at %v, expected committed", reader.states[proposal.Block])
 	}
 	n.own.erase(second.ID)
-	if err := n.Import(t.Context(), proposal).Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
+	if err := n.Import(t.Context(), proposal, "").Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Errorf("an import after the second erasure returns %v, expected failed_precondition", err)
 	}
 }
@@ -189,12 +189,12 @@ func TestImportReplacesALostVerdictThatFollowedAnErasedImport(t *testing.T) {
 func TestRepeatedImportOfALostImportIsFlagged(t *testing.T) {
 	n := newWorld(t, 2).startNode()
 	imported := n.proposeAs(1, nil)
-	must(t, n.Import(t.Context(), imported).Err)
+	must(t, n.Import(t.Context(), imported, "").Err)
 	n.receive(n.chains...)
 	_, cursor := n.readChanges("", 100)
 	n.restoreEmptyBackup()
-	must(t, n.Import(t.Context(), imported).Err)
-	must(t, n.Import(t.Context(), n.proposeAs(1, nil)).Err)
+	must(t, n.Import(t.Context(), imported, "").Err)
+	must(t, n.Import(t.Context(), n.proposeAs(1, nil), "").Err)
 	n.receive(n.chains...)
 	if changes, _ := n.readChanges(cursor, 100); len(changes) != 2 || !changes[0].MayRepeat || changes[1].MayRepeat {
 		t.Errorf("changes are %+v, expected two additions of which only the first may repeat", changes)
@@ -285,7 +285,7 @@ func TestWatchEndsInTheListedStatesAfterAnyRestores(t *testing.T) {
 					n.restoreBackup(backups[max(len(backups)-1-random.IntN(4), 0)], random.IntN(2) == 0)
 				case 3:
 					for _, proposal := range proposals {
-						_ = n.Import(n.Context(), proposal) // refused unless its record is lost
+						_ = n.Import(n.Context(), proposal, "") // refused unless its record is lost
 					}
 				case 4:
 					if seed%2 == 0 && len(listed) > 0 {
@@ -341,7 +341,7 @@ func TestCommitReachesTheWatchAfterItsRecordReturns(t *testing.T) {
 		switch cause {
 		case "import after an erasure":
 			n.restoreEmptyBackup()
-			must(t, n.Import(t.Context(), proposal).Err)
+			must(t, n.Import(t.Context(), proposal, "").Err)
 			n.receive(n.chains...)
 		case "undone erasure":
 			n.stop()
@@ -400,7 +400,7 @@ func TestCursorOfFormat3Resumes(t *testing.T) {
 		t.Errorf("changes are %+v, expected the approval", changes)
 	}
 	n.restoreEmptyBackup()
-	must(t, n.Import(t.Context(), proposal).Err)
+	must(t, n.Import(t.Context(), proposal, "").Err)
 	n.receive(n.chains...)
 	if changes, _ = n.readChanges(cursor, 100); len(changes) != 2 || !changes[0].MayRepeat || !changes[1].MayRepeat {
 		t.Errorf("changes after another restore are %+v, expected the addition and the approval with flags", changes)

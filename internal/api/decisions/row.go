@@ -21,6 +21,8 @@ type row struct {
 
 	// proposal lacks its terms.
 	proposal *decision.Proposal
+	// kind is that of record. It is nil in a row that the previous release has written.
+	kind *string
 	// isKeptAgain is set if an earlier record has kept the decision until its erasure.
 	isKeptAgain bool
 	// answers is sorted by block ID.
@@ -73,7 +75,7 @@ func (r *row) encode() []byte {
 	data = append(r.proposal.ID.AppendEncoding(append(data, state)), r.proposal.TermsSalt[:]...)
 	data = binenc.AppendPrefixed(
 		data,
-		(&decision.Envelope{Rule: r.proposal.Rule, Subject: r.proposal.Supersedes}).Encode(),
+		(&decision.Envelope{Rule: r.proposal.Rule, Subject: r.proposal.Supersedes, Terms: encodeKind(r.kind)}).Encode(),
 	)
 	data = binary.AppendUvarint(data, uint64(len(r.answers)))
 	for _, answer := range r.answers {
@@ -97,7 +99,7 @@ func decodeRow(data []byte) (*row, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 		}
-		r.proposal.Rule, r.proposal.Supersedes = envelope.Rule, envelope.Subject
+		r.proposal.Rule, r.proposal.Supersedes, r.kind = envelope.Rule, envelope.Subject, decodeKind(envelope.Terms)
 		r.answers = make([]foundAnswer, reader.ReadCount("answer count", maxEncodedCount, len(block.Hash{})))
 		for i := range r.answers {
 			answer := &r.answers[i]

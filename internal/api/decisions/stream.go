@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
 // maxListedChanges bounds the memory of a stream. One that is further behind visits all rows.
@@ -22,9 +23,14 @@ const headWait = time.Second
 type Stream struct {
 	service *Service
 	// Close must be called once.
-	Close  func()
-	cursor cursor
-	sent   sentCursor
+	Close func()
+	// Kinds hides the changes of other kinds, and IncludesTerms permits ReadTerms. Set both before the first Read.
+	Kinds         kindset.Set
+	IncludesTerms bool
+	// records serves the Read in progress.
+	records recordLoader
+	cursor  cursor
+	sent    sentCursor
 	// cursor.from covers revision, and cursor.to covers targetRevision, in the database that has generation.
 	revision, targetRevision, generation uint64
 	// remaining has the sequences that are left to visit on the way to cursor.to.
@@ -217,9 +223,12 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		rows, err = stored.getRows(rest.take(stored, MaxReadRecords))
 		return err
 	})
+	defer func() { w.records = recordLoader{} }()
 	if err == nil && len(notices) > 0 {
-		w.deliverNotices(notices, deliver)
-		return true, nil
+		return true, w.deliverNotices(ctx, notices, deliver)
+	}
+	if err == nil {
+		rows, err = s.selectAllowedRows(ctx, rows, w.Kinds)
 	}
 	if err == nil {
 		rows, err = s.refreshRows(ctx, rows, s.tracker.result.Load().position, pending)
@@ -227,8 +236,9 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	if err != nil {
 		return false, err
 	}
+	w.planRecords(rows)
 	for _, visited := range rows {
-		if isDelivered, err := w.deliverRow(visited, deliver); !isDelivered || err != nil {
+		if isDelivered, err := w.deliverRow(ctx, visited, deliver); !isDelivered || err != nil {
 			return true, err
 		}
 	}
@@ -240,7 +250,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	return w.changed == nil, nil
 }
 
-func (w *Stream) deliverRow(visited *row, deliver func(*Change) bool) (isDelivered bool, _ error) {
+func (w *Stream) deliverRow(ctx context.Context, visited *row, deliver func(*Change) bool) (isDelivered bool, _ error) {
 	if w.moveTo(visited.record.Sequence); visited.proposal != nil {
 		w.sent.recordVisit(visited.proposal.ID, w.service.listMembers(visited.proposal))
 	}
@@ -249,8 +259,10 @@ func (w *Stream) deliverRow(visited *row, deliver func(*Change) bool) (isDeliver
 		return false, err
 	}
 	for ; w.cursor.deliveredCount < len(changes); w.cursor.deliveredCount++ {
-		if !deliver(&changes[w.cursor.deliveredCount]) {
-			return false, nil
+		change := &changes[w.cursor.deliveredCount]
+		change.Decision.Kind = visited.kind
+		if isPassed, err := w.deliverIfAllowed(ctx, change, deliver); !isPassed {
+			return false, err
 		}
 	}
 	w.moveTo(visited.record.Sequence + 1)

@@ -97,7 +97,7 @@ func (n *node) actRandomly(random *rand.Rand, proposals *[]*block.Disclosure) {
 	if proposal.Block.Creator == n.Members[member].ID {
 		verdicts = []block.Verdict{block.VerdictCommit, block.VerdictCommit, block.VerdictCancel}
 	} else if member == 0 && random.IntN(2) == 0 {
-		_ = n.Import(n.Context(), proposal) // refused after an erasure
+		_ = n.Import(n.Context(), proposal, "") // refused after an erasure
 		return
 	}
 	if verdict := verdicts[random.IntN(3)]; member == 0 {
@@ -166,7 +166,7 @@ func TestApprovalAfterTheOneThatCompletesACommitMakesNoChange(t *testing.T) {
 	proposal := w.proposeAs(1, w.newRule(1, 0, 2, 3))
 	answer(w.chains[1], proposal, block.VerdictCommit)
 	n.receive(w.chains...)
-	must(t, n.Import(n.Context(), proposal).Err)
+	must(t, n.Import(n.Context(), proposal, "").Err)
 	n.receive(w.chains...)
 	reader.read(n, 10)
 	answer(w.chains[2], proposal, block.VerdictApprove)

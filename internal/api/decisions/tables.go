@@ -16,7 +16,8 @@ import (
 type tables struct {
 	// rows maps sequence to the revision of the last change | row.
 	rows table
-	// listing maps member | state | sequence to the deadline. Every decision is also listed under anyMember.
+	// listing maps member | state | sequence to the deadline | the checksum of the kind, which a row of the
+	// previous release lacks. Every decision is also listed under anyMember.
 	listing table
 	// proposals has the keys proposer | the proposal's sequence | sequence, for rows that keep a copy.
 	proposals table
@@ -137,11 +138,11 @@ func (t tables) listIndexEntries(r *row, revision uint64) []indexEntry {
 	if r.proposal.Rule != nil {
 		members = append(members, r.proposal.Rule.Parties...)
 	}
-	deadline := encodeIntegers(nil, uint64(r.getDeadline()))
+	value := appendKindChecksum(encodeIntegers(nil, uint64(r.getDeadline())), r.kind)
 	for _, member := range members {
 		entries = append(
 			entries,
-			indexEntry{t.listing, encodeIntegers(getListingPrefix(member, r.state), sequence), deadline},
+			indexEntry{t.listing, encodeIntegers(getListingPrefix(member, r.state), sequence), value},
 		)
 	}
 	return entries
@@ -222,7 +223,7 @@ func (t tables) listSequences(request *ListRequest, limit int) (sequences []uint
 	if !request.OverdueAt.IsZero() {
 		latestDeadline = request.OverdueAt.UnixMicro() - 1
 	}
-	parties := request.Parties
+	parties, mayHaveKind := request.Parties, newKindMatcher(request.Kinds)
 	if len(parties) == 0 {
 		parties = []block.MemberID{anyMember}
 	}
@@ -233,8 +234,8 @@ func (t tables) listSequences(request *ListRequest, limit int) (sequences []uint
 		}
 		for _, party := range parties {
 			end, prefix := len(sequences)+limit, getListingPrefix(party, state)
-			for sequence, deadline := range scanSequences(t.listing, prefix, request.StartSequence, request.IsNewestFirst) {
-				if int64(binary.BigEndian.Uint64(deadline)) <= latestDeadline {
+			for sequence, value := range scanSequences(t.listing, prefix, request.StartSequence, request.IsNewestFirst) {
+				if int64(binary.BigEndian.Uint64(value)) <= latestDeadline && mayHaveKind(value[integerBytes:]) {
 					if sequences = append(sequences, sequence); len(sequences) == end {
 						break
 					}

@@ -194,5 +194,5 @@ func selectKind(proposal *decision.Proposal) string {
 	if proposal.Trade != nil {
 		return proposal.Trade.Kind
 	}
-	return defaultKind
+	return DefaultKind
 }

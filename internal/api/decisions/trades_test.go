@@ -47,12 +47,15 @@ func (n *tradeNode) expectRefusal(proposal *block.Disclosure) {
 	n.Helper()
 	head := n.chains[0].Head()
 	_, err := n.decideOn(proposal, block.VerdictApprove)
-	for _, err := range []error{err, n.Import(n.Context(), proposal).Err} {
+	for _, err := range []error{err, n.Import(n.Context(), proposal, "").Err} {
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition || n.chains[0].Head() != head {
 			n.Fatalf("a second decision of the trade returns %v, expected failed_precondition and no block", err)
 		}
 	}
-	if record, err := n.FindRecord(n.Context(), testnetwork.Must(decision.OpenProposal(proposal))); record.Sequence != 0 {
+	if record, err := n.FindRecord(
+		n.Context(),
+		testnetwork.Must(decision.OpenProposal(proposal)),
+	); record.ID.Sequence != 0 {
 		n.Fatalf("FindRecord of the refused proposal = %v, %v, expected no record", record, err)
 	}
 }
@@ -79,7 +82,7 @@ func TestTradeIsReleasedOnlyByTheFailureOfItsDecision(t *testing.T) {
 	n.expectRefusal(first)
 	testnetwork.Must(n.decideOn(own, block.VerdictCancel)) // It is not published.
 
-	must(t, n.Import(n.Context(), first).Err)
+	must(t, n.Import(n.Context(), first, "").Err)
 	n.expectRefusal(second)
 	testnetwork.Must(n.decideOn(first, block.VerdictReject))
 
@@ -87,7 +90,7 @@ func TestTradeIsReleasedOnlyByTheFailureOfItsDecision(t *testing.T) {
 	if repeated, err := n.decideOn(second, block.VerdictApprove); err != nil || repeated.ID != approval.ID {
 		t.Errorf("the repeated approval returns %v, %v, expected block %s", repeated.ID, err, approval.ID)
 	}
-	if imported := n.Import(n.Context(), second); imported.Err != nil || imported.ID != approval.ID {
+	if imported := n.Import(n.Context(), second, ""); imported.Err != nil || imported.ID != approval.ID {
 		t.Errorf("the import returns %v, %v, expected block %s", imported.ID, imported.Err, approval.ID)
 	}
 	n.expectRefusal(third)

@@ -29,6 +29,8 @@ type VerdictRequest struct {
 	Verdict         block.Verdict
 	// Record has no idempotency key. In a supersession it is the new proposal.
 	Record sequencer.AppendRequest
+	// InheritedKind, unless it is empty, is the kind of a Record that names none.
+	InheritedKind string
 	// Rule is that of the new proposal. If it is nil, the current one stays.
 	Rule       *decision.Rule
 	PartyNames PartyNames
@@ -211,11 +213,15 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 	return envelope
 }
 
+func (c *verdictCall) getKind() string {
+	return cmp.Or(c.Record.Kind, c.InheritedKind, selectKind(c.proposal))
+}
+
 // submit appends the record with envelope. Without one it has the form of the first release, whose
 // verdicts reference their proposal.
 func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision.Envelope) sequencer.AppendResult {
 	request := c.Record
-	request.IdempotencyKey, request.Kind = key, cmp.Or(request.Kind, selectKind(c.proposal))
+	request.IdempotencyKey, request.Kind = key, c.getKind()
 	if envelope != nil {
 		request.Terms = envelope.Encode()
 	} else {
@@ -249,9 +255,10 @@ func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.Appen
 // repeat returns the receipt of original if the request differs from it only in what a node adds. Since
 // original has key, the sequencer compares each submission with it and stores nothing.
 func (c *verdictCall) repeat(ctx context.Context, original *record, key string) (sequencer.AppendResult, error) {
-	// Earlier releases used the verdict's name as the default kind.
-	if c.Record.Kind == "" && original.Metadata.Kind == c.Verdict.String() {
-		c.Record.Kind = original.Metadata.Kind
+	// The original need not have inherited its kind, and earlier releases used the verdict's name as the default.
+	if kind := original.Metadata.Kind; c.Record.Kind == "" &&
+		(kind == c.Verdict.String() || kind == selectKind(c.proposal)) {
+		c.Record.Kind = kind
 	}
 	envelope := c.newEnvelope(key)
 	envelope.Rule = c.PartyNames.adoptParties(c.Rule, original)
@@ -285,7 +292,7 @@ func (c *verdictCall) mayRepeatErasedClosing(original *record) bool {
 	)
 	isPadded := c.Verdict == block.VerdictCancel && (hasApprovals || c.proposal.Rule != nil)
 	return (c.Verdict == block.VerdictCommit && hasApprovals || isPadded) && original.envelope == nil &&
-		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == cmp.Or(c.Record.Kind, selectKind(c.proposal)) &&
+		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == c.getKind() &&
 		original.Metadata.EffectiveAt.UnixMicro() == c.Record.EffectiveAt.UnixMicro()
 }
 

@@ -134,12 +134,12 @@ func TestOneRecordKeepsTheTerms(t *testing.T) {
 		proposal := n.proposeAs(1, nil)
 		expected := n.chains[0].Head().Sequence + 1
 		if isImportFirst {
-			must(t, n.Import(t.Context(), proposal).Err)
+			must(t, n.Import(t.Context(), proposal, "").Err)
 		}
 		for range 2 {
 			_, err := n.decideOn(proposal, block.VerdictApprove)
 			must(t, err)
-			if kept := n.Import(t.Context(), proposal); kept.Err != nil || kept.ID.Sequence != expected {
+			if kept := n.Import(t.Context(), proposal, ""); kept.Err != nil || kept.ID.Sequence != expected {
 				t.Errorf("import returns %+v, expected own block %d", kept, expected)
 			}
 		}
@@ -174,7 +174,7 @@ func TestListCountsAnApprovalThatTheOwnCommitNames(t *testing.T) {
 func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
 	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
 	proposal := n.proposeAs(1, n.newRule(1, 0))
-	imported := n.Import(t.Context(), proposal)
+	imported := n.Import(t.Context(), proposal, "")
 	n.receive(n.chains...)
 	reader.expectState(n, proposal, decision.Pending)
 	// One step then deletes the import's row and adds that of the approval, which await the same tags.
@@ -189,7 +189,7 @@ func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
 	answer(n.chains[1], proposal, block.VerdictCommit)
 	n.receive(n.chains...)
 	reader.expectState(n, proposal, decision.Committed)
-	retry, second := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove)), n.Import(t.Context(), proposal)
+	retry, second := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove)), n.Import(t.Context(), proposal, "")
 	if retry.ID != approval.ID || second.ID != approval.ID || second.Err != nil {
 		t.Errorf("a retry returns %+v and an import %+v, expected block %s", retry, second, approval.ID)
 	}
@@ -198,16 +198,16 @@ func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
 func TestVerdictByIDThatOverlapsTheErasureOfItsImportKeepsNoTerms(t *testing.T) {
 	n := newWorld(t, 2).startNode()
 	proposal := n.proposeAs(1, n.newRule(1, 0))
-	imported := n.Import(t.Context(), proposal)
+	imported := n.Import(t.Context(), proposal, "")
 	n.receive(n.chains...)
-	kept, _, err := n.FindKept(t.Context(), proposal.Block)
+	kept, _, err := n.FindKept(t.Context(), proposal.Block, nil)
 	must(t, err)
 	n.own.erase(imported.ID)
 	request := VerdictRequest{Disclosure: kept, IsFromOwnRecord: true, Verdict: block.VerdictApprove}
 	approval := testnetwork.Must(n.RecordVerdict(t.Context(), request))
 	n.receive(n.chains...)
-	if kept, record, err := n.FindKept(t.Context(), proposal.Block); kept != nil || err != nil {
-		t.Errorf("block %s keeps the erased terms, error %v", record, err)
+	if kept, record, err := n.FindKept(t.Context(), proposal.Block, nil); kept != nil || err != nil {
+		t.Errorf("block %s keeps the erased terms, error %v", record.ID, err)
 	}
 	if retry := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove)); retry.ID != approval.ID {
 		t.Errorf("a retry with the disclosure returns block %s, expected %s", retry.ID, approval.ID)

@@ -38,6 +38,8 @@ const (
 type OpenEntry struct {
 	*Entry
 	State EntryState
+	// Kind is empty unless Filter.Kinds has it.
+	Kind string
 	// Trade is nil unless an own record has it.
 	Trade *decision.TradeLabel
 	// Decision is the proposal that holds the trade at this member, or zero.
@@ -136,7 +138,7 @@ func (s *Service) sweep(ctx context.Context, progress *sweeper) error {
 	remaining, progress.addedCount = min(remaining, s.follower.table.entryCount), s.follower.addedCount
 	s.mutex.Unlock()
 	for remaining > 0 {
-		entries := s.listAfter(progress.position.getPassed, min(remaining, sweepPageSize))
+		entries := s.listAfter(nil, progress.position.getPassed, min(remaining, sweepPageSize))
 		if len(entries) == 0 {
 			remaining, progress.position = remaining-1, Position{}
 		}
@@ -150,8 +152,8 @@ func (s *Service) sweep(ctx context.Context, progress *sweeper) error {
 	return nil
 }
 
-func (s *Service) listAfter(getPassed func(block.MemberID) uint64, limit int) []*Entry {
+func (s *Service) listAfter(kinds kindNames, getPassed func(block.MemberID) uint64, limit int) []*Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.follower.table.listAfter(getPassed, limit)
+	return s.follower.table.listAfter(kinds, getPassed, limit)
 }

@@ -8,14 +8,34 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/inbox"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // Filter selects the entries that meet all of its conditions. The zero value selects all.
 type Filter struct {
-	Kind      string
+	// Kinds hides the other entries, also from the page boundaries.
+	Kinds     kindset.Set
 	Proposers []block.MemberID
 	States    []EntryState
+}
+
+// kindNames maps the hashes of some kinds to them. The nil map allows every kind.
+type kindNames map[inbox.KindHash]string
+
+func newKindNames(allowed kindset.Set) (names kindNames) {
+	if allowed.IsLimited() {
+		names = kindNames{}
+	}
+	for _, kind := range allowed {
+		names[inbox.HashKind(kind)] = kind
+	}
+	return names
+}
+
+func (n kindNames) allows(hash inbox.KindHash) bool {
+	_, isListed := n[hash]
+	return isListed || n == nil
 }
 
 // readPage returns the selected ones of the next limit entries after getPassed, and all of those.
@@ -25,7 +45,8 @@ func (s *Service) readPage(
 	getPassed func(block.MemberID) uint64,
 	limit int,
 ) (selected []OpenEntry, passed []*Entry, _ error) {
-	passed = s.listAfter(func(proposer block.MemberID) uint64 {
+	kinds := newKindNames(filter.Kinds)
+	passed = s.listAfter(kinds, func(proposer block.MemberID) uint64 {
 		if s.options.Replica.IsBarred(proposer) || len(filter.Proposers) > 0 && !slices.Contains(filter.Proposers, proposer) {
 			return block.MaxSequence
 		}
@@ -38,16 +59,13 @@ func (s *Service) readPage(
 	if _, err := s.options.Chain.ListRecords(ctx, sequencer.RecordFilter{FirstSequence: block.MaxSequence}); err != nil {
 		return nil, nil, err
 	}
-	kind := inbox.HashKind(filter.Kind)
 	for _, entry := range passed {
-		if filter.Kind != "" && entry.Label.Kind != kind {
-			continue
-		}
 		open, err := s.classify(ctx, entry)
 		if err != nil {
 			return nil, nil, err
 		}
 		if open.State != resolved && (len(filter.States) == 0 || slices.Contains(filter.States, open.State)) {
+			open.Kind = kinds[entry.Label.Kind]
 			selected = append(selected, open)
 		}
 	}

@@ -7,14 +7,17 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/inbox"
+	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
 // Open returns the disclosure of a proposal of trade between this member and counterparty, whichever has made it.
+// One of a kind that is not allowed is refused like any other block.
 func (s *Service) Open(
 	ctx context.Context,
 	header *block.Header,
 	counterparty block.MemberID,
 	trade *inbox.Trade,
+	allowed kindset.Set,
 ) (*block.Disclosure, error) {
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
@@ -36,7 +39,7 @@ func (s *Service) Open(
 			key = nil
 		}
 	}
-	if key == nil {
+	if key == nil || !newKindNames(allowed).allows(key.ReadLabel(&entry.tags).Kind) {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition,
 			"block %s is no proposal between this member and %s, or its inbox key is erased", entry.ID, counterparty)
 	}

@@ -105,18 +105,22 @@ func (t *table) remove(entry *Entry) {
 	}
 }
 
-// listAfter returns up to limit entries, by proposer and sequence, whose sequences exceed getPassed of their proposer.
-func (t *table) listAfter(getPassed func(block.MemberID) uint64, limit int) (entries []*Entry) {
+// listAfter returns up to limit entries of kinds, by proposer and sequence, whose sequences exceed getPassed of their proposer.
+func (t *table) listAfter(kinds kindNames, getPassed func(block.MemberID) uint64, limit int) (entries []*Entry) {
 	for _, proposer := range slices.SortedFunc(maps.Keys(t.byProposer), block.MemberID.Compare) {
 		list := t.byProposer[proposer]
 		start, _ := list.search(getPassed(proposer) + 1)
-		entries = append(entries, list[start:min(len(list), start+limit-len(entries))]...)
+		for i := start; i < len(list) && len(entries) < limit; i++ {
+			if kinds.allows(list[i].Label.Kind) {
+				entries = append(entries, list[i])
+			}
+		}
 	}
 	return entries
 }
 
 func (t *table) listAll() []*Entry {
-	return t.listAfter(func(block.MemberID) uint64 { return 0 }, t.entryCount)
+	return t.listAfter(nil, func(block.MemberID) uint64 { return 0 }, t.entryCount)
 }
 
 // Position follows the entries of earlier proposers, and those of Proposer up to Sequence. It is valid on every node.

@@ -55,6 +55,7 @@ type KeyDigest [20]byte
 const (
 	keyDomainClient = iota
 	keyDomainErasure
+	keyDomainAlternate
 )
 
 // HashKey returns the digest of an idempotency key.
@@ -64,6 +65,12 @@ func HashKey(key string) KeyDigest {
 	}
 	digest := sha256.Sum256(append([]byte{keyDomainClient}, key...))
 	return KeyDigest(digest[:])
+}
+
+// getAlternateKey returns the key that replaces digest for a caller that may not know the record with digest.
+func getAlternateKey(digest KeyDigest) KeyDigest {
+	alternate := sha256.Sum256(append([]byte{keyDomainAlternate}, digest[:]...))
+	return KeyDigest(alternate[:])
 }
 
 // getErasureKey returns the key under which the key table has the block that

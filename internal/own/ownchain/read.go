@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -183,8 +184,9 @@ type RecordFilter struct {
 	FirstSequence, LastSequence uint64
 	// Sequences, which ascend, are the only blocks that are read.
 	Sequences []uint64
-	// Kind, RecordedFrom (inclusive) and RecordedBefore (exclusive) match only
+	// Kind, AllowedKinds, RecordedFrom (inclusive) and RecordedBefore (exclusive) match only
 	// available and erased records.
+	AllowedKinds                 kindset.Set
 	Kind                         string
 	RecordedFrom, RecordedBefore time.Time
 	// IsTagged selects the blocks whose headers have tags: those of decisions and of erasures.
@@ -221,11 +223,12 @@ const (
 )
 
 func (f *RecordFilter) selectsMetadata() bool {
-	return f.Kind != "" || !f.RecordedFrom.IsZero() || !f.RecordedBefore.IsZero()
+	return f.Kind != "" || f.AllowedKinds.IsLimited() || !f.RecordedFrom.IsZero() || !f.RecordedBefore.IsZero()
 }
 
 func (f *RecordFilter) matchesMetadata(metadata *block.Metadata) bool {
-	return (f.Kind == "" || f.Kind == metadata.Kind) && !metadata.RecordedAt.Before(f.RecordedFrom) &&
+	return (f.Kind == "" || f.Kind == metadata.Kind) && f.AllowedKinds.Allows(metadata.Kind) &&
+		!metadata.RecordedAt.Before(f.RecordedFrom) &&
 		(f.RecordedBefore.IsZero() || metadata.RecordedAt.Before(f.RecordedBefore))
 }
 
@@ -241,7 +244,7 @@ func (f *RecordFilter) getTimes() interval {
 func (f *RecordFilter) mayMatchSlot(slot *blockSlot) bool {
 	seconds := int64(slot.recordedSeconds)
 	return slot.state.HasMetadata() && (f.Kind == "" || slot.kindChecksum == getKindChecksum(f.Kind)) &&
-		f.getTimes().toSeconds().overlaps(interval{seconds, seconds})
+		slot.mayHaveKind(f.AllowedKinds) && f.getTimes().toSeconds().overlaps(interval{seconds, seconds})
 }
 
 // ListRecords returns one page of the blocks that filter selects. It can fail with a *DamageError.

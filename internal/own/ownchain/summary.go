@@ -112,7 +112,8 @@ func (c *Chain) countSkippedSummaries(index uint64, filter *RecordFilter) (uint6
 		return 0, nil
 	}
 	if first.times.overlaps(times) {
-		if filter.Kind == "" || first.mayContainKind(getKindChecksum(filter.Kind)) {
+		if (filter.Kind == "" || first.mayContainKind(getKindChecksum(filter.Kind))) &&
+			hasAllowedChecksum(filter.AllowedKinds, first.mayContainKind) {
 			return 0, nil
 		}
 		return 1, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -32,10 +33,11 @@ type appendBatch struct {
 }
 
 type appendRecord struct {
-	item     ownchain.Item
-	metadata block.Metadata
-	content  []byte
-	keyOwner string
+	item         ownchain.Item
+	metadata     block.Metadata
+	content      []byte
+	keyOwner     string
+	allowedKinds kindset.Set
 	// duplicateOf is the block that has used the idempotency key.
 	duplicateOf                                uint64
 	keepsOrder, omitsSignature, returnsContent bool
@@ -187,6 +189,7 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time, tracking
 		item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner, keepsOrder: request.KeepsOrder,
 		returnsContent: request.ReturnsContent,
 		omitsSignature: request.OmitsSignature,
+		allowedKinds:   request.AllowedKinds,
 	}, nil
 }
 
@@ -237,7 +240,7 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.
 		record := &batch.records[i]
-		record.duplicateOf, err = a.chain.FindKey(record.item.Key)
+		record.item.Key, record.duplicateOf, err = a.chain.FindAllowedKey(record.item.Key, record.allowedKinds)
 		if err != nil {
 			return err
 		}
@@ -394,6 +397,10 @@ func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResul
 	original, err := a.chain.ReadContent(record.duplicateOf, true)
 	if err != nil {
 		return err
+	}
+	if original.IsHiddenFrom(record.allowedKinds) { // It was applied after checkRecords, so a retry passes it.
+		result.Err = newUnavailableError("the latest records")
+		return nil
 	}
 	item, _, err := a.chain.ReadItem(record.duplicateOf)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/clusterid"
+	"github.com/salvora/blocklace/internal/base/kindset"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/recovery"
 )
@@ -73,6 +74,8 @@ type AppendRequest struct {
 	IdempotencyKey string
 	// KeyOwner, if not empty, makes the request a retry only of one that had the same value.
 	KeyOwner string
+	// AllowedKinds hides the records of other kinds from IdempotencyKey: the result is as if they did not exist.
+	AllowedKinds kindset.Set
 	// KeepsOrder passes the ErrUnavailable of an earlier request of the batch on to this one.
 	KeepsOrder bool
 	// ReturnsContent asks for AppendResult.Content.
