@@ -298,8 +298,8 @@ func (k kindTest) checkChangeOfKinds() {
 			k.own.proposeKind(settlementKind, "late", k.other, nil)
 			isNarrowed = true
 		}
-		for _, change := range response.GetChanges() {
-			if kind := change.GetDecision().GetKind(); kind != settlementKind {
+		if changes := response.GetChanges(); len(changes) > 0 {
+			if kind := changes[0].GetDecision().GetKind(); kind != settlementKind {
 				k.Errorf("the watch delivers the kind %q after the reload", kind)
 			}
 			return
