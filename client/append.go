@@ -89,6 +89,8 @@ type appendCall struct {
 	// attempt is the current one, and hedge its copy at another node, or nil.
 	attempt, hedge *appendAttempt
 	history        writeAttempts
+	// countedAt, unless it is nil, has the records in its pendingRecordCount.
+	countedAt *node
 }
 
 func (a *appendCall) start(requests []*lacev1.AppendRequest) {
@@ -111,6 +113,10 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 		lacev1.CheckLimit("request size in bytes", a.size, lacev1.MaxRequestBytes))
 	if a.isLarge() {
 		a.retry.selectLeader()
+	} else if !a.isOrdered && a.refusal == nil {
+		a.retry.index = a.retry.client.selectAppendTarget(a.retry.index)
+		a.countedAt = a.retry.node()
+		a.countedAt.pendingRecordCount.Add(int32(len(a.records)))
 	}
 	if a.refusal == nil {
 		a.send()
@@ -127,6 +133,9 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 		return nil, a.refusal
 	}
 	defer a.endProbe()
+	if a.countedAt != nil {
+		defer a.countedAt.pendingRecordCount.Add(-int32(len(a.records)))
+	}
 	attempts := &a.history
 	for {
 		results, err := a.awaitResults(ctx)

@@ -36,7 +36,9 @@ type node struct {
 	appendTimer responseTimer
 	// spreadCallCount counts the attempts in progress of spreadProcedures.
 	spreadCallCount atomic.Int32
-	trialEnd        atomic.Pointer[time.Time]
+	// pendingRecordCount counts the records of the unordered appends in progress that began at this node.
+	pendingRecordCount atomic.Int32
+	trialEnd           atomic.Pointer[time.Time]
 
 	mutex                 sync.Mutex
 	appends, largeAppends *appendStream

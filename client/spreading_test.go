@@ -51,6 +51,31 @@ func TestConcurrentVerdictsAreSpreadOverTheNodes(t *testing.T) {
 	}
 }
 
+func TestBacklogOfAppendsIsSpreadOverTheFollowers(t *testing.T) {
+	cluster := startFakeCluster(t)
+	client := cluster.newClient(t, Options{FailoverTimeout: lacev1.MaxWait})
+	const extraCount = 20
+	var calls []*appendCall
+	for range maxUnspreadRecords + 2*extraCount {
+		call := &appendCall{retry: client.newRetrier()}
+		call.start([]*lacev1.AppendRequest{{}})
+		calls = append(calls, call)
+	}
+	for _, call := range calls {
+		if _, err := call.wait(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := client.Append(t.Context(), &lacev1.AppendRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []int64{maxUnspreadRecords + 1, extraCount, extraCount} {
+		if count := cluster.nodes[index].recordCount.Load(); count != expected {
+			t.Errorf("node %d has %d records, expected %d", index, count, expected)
+		}
+	}
+}
+
 func TestReadsLeaveTheLeader(t *testing.T) {
 	cluster := startFakeCluster(t)
 	client := cluster.newClient(t, Options{})
