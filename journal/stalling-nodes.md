@@ -57,7 +57,9 @@ A first profile blamed packs. The timeline showed other things:
 3. **Ranges are marginal at 12%, and packs are not.** Even fully merged, ranges cost about 100 of the 120 ms per second, and packs 65. So a node stayed live until it was 2.5 s behind, and then
    repeated its pending set in packs. In packs alone it is 0.6 to 1 s behind.
 4. **Its delay falls in packs**, so a threshold with hysteresis flapped, with 3.5 s at each return. It now returns only when packs keep it within a third of the live gap for 1.5 s.
-5. The first packs of each fetch had 4,500 blocks and 300 signatures. A slow node now asks for large ones.
+   Standby links do not count for that: their advertisements are half a second old, and hid the lag.
+5. The first packs of each fetch had 4,500 blocks and 300 signatures, and fetches back to back shrank until signatures filled the time, with a queue of packs at each sibling. A starved node
+   now asks for one pack per fetch, pauses for half of the fetch's time, and keeps the role meanwhile. The longest visibility in packs fell from 2.4 to 2.9 s to 1.8 to 2.1.
 6. **A sibling's socket had 128 KiB**, since the kernel sizes it for the round trip. Two throttled nodes then transferred only while both ran: 8 MB stood in the sender's queue, and the siblings idled through a catch-up.
 7. Building 300 signature tables took a quarter of the node's time in the first seconds. A table now takes a third as long, and is built in proportion to the signatures.
 

@@ -31,6 +31,11 @@ const (
 	packsPerWindow = 3
 	// A pack is passed on only once it is complete, so on congested links its size is a sibling's lag.
 	congestedPacksPerWindow = 8
+	// slowNodePackBytes is a second of the peak load.
+	slowNodePackBytes = 5 << 19
+	// A starved node pauses for a part of the time that a fetch has taken, up to maxStarvedPause. Fetches back to back
+	// would shrink until their signatures fill its CPU time, and its siblings' too, where the packs would queue up.
+	fetchTimePerPause, maxStarvedPause = 2, 250 * time.Millisecond
 	// A node with one job is bound by its CPU. With more, the window must cover
 	// their rate over the round trip and the steps of both loops.
 	windowBytesPerJob = 20 << 20
@@ -117,7 +122,10 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	// Each pack has a signature of every creator, so the small ones that the first credit implies would take a slow
 	// node several times as long.
 	if f.options.Table.IsReadingLate() {
-		wire.SendBulk(source.link, &wire.FetchCredit{FetchID: current.id, PackBytes: uint64(window / 2)})
+		wire.SendBulk(
+			source.link,
+			&wire.FetchCredit{FetchID: current.id, PackBytes: uint64(min(2*window, slowNodePackBytes))},
+		)
 	}
 }
 
@@ -332,8 +340,12 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	if f.options.Table.IsCongested(f.options.Loop.Now()) {
 		packCount = congestedPacksPerWindow
 	}
+	packBytes := current.window / packCount
+	if f.options.Table.IsReadingLate() {
+		packBytes = max(packBytes, min(2*current.window, slowNodePackBytes))
+	}
 	wire.Send(source.link, &wire.FetchCredit{
-		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packCount),
+		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(packBytes),
 
 		IsRenewal: source.neighbor.Lead() >= backlogBlockCount,
 	})
@@ -382,6 +394,9 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	f.leavePipeline(source, now)
 	source.cancelFetch()
+	if current.isOutsideBacklog && current.isUseful && current.hasEnded && f.options.Table.IsStarved() {
+		f.pausedUntil = now.Add(min(now.Sub(f.lastStartAt).Abs()/fetchTimePerPause, maxStarvedPause))
+	}
 	if current.isUseful && (current.hasEnded || current.hasRefused) {
 		source.failureCount = 0
 		return

@@ -127,6 +127,7 @@ type Fetcher struct {
 	// pipeline has the sources of consecutive intervals of a backlog.
 	pipeline      []*Source
 	lastStartAt   time.Time
+	pausedUntil   time.Time
 	lastTrialAt   time.Time
 	trialInterval time.Duration
 	// deferredAt is since when the node has left a backlog to its siblings, or zero.
@@ -170,9 +171,11 @@ func (f *Fetcher) RemoveSource(source *Source) {
 	f.sources = slices.DeleteFunc(f.sources, func(other *Source) bool { return other == source })
 }
 
-// IsFetchingBacklog reports whether a backlog is being fetched from another organization.
+// IsFetchingBacklog reports whether a backlog is being fetched from another organization. That includes a starved
+// node's pause, in which a sibling would otherwise start on the same blocks.
 func (f *Fetcher) IsFetchingBacklog() bool {
-	return slices.ContainsFunc(
+	isPausing := f.options.Table.IsStarved() && f.options.Loop.Now().Sub(f.pausedUntil).Abs() < maxStarvedPause
+	return isPausing || slices.ContainsFunc(
 		f.sources,
 		func(source *Source) bool {
 			return source.fetch != nil && source.fetch.isOutsideBacklog && source.fetch.trial == nil
@@ -226,7 +229,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			continue
 		}
 		isBusy = true
-		if !now.Before(source.retryAt) && !f.isOverdrawn(source) && f.mayFetch(source, now) {
+		if !now.Before(source.retryAt) && !now.Before(f.pausedUntil) && !f.isOverdrawn(source) && f.mayFetch(source, now) {
 			ready = append(ready, source)
 		}
 	}

@@ -26,10 +26,6 @@ const (
 	// entryHandoverDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
 	// entry. Load rises at all three at once, and each would otherwise leave the entry to another.
 	entryHandoverDelay = 300 * time.Millisecond
-	// starvedDelay, in milliseconds, is an own delay that takes several long ticks in a row.
-	starvedDelay = 240
-	// starvationRetention spans several fetches.
-	starvationRetention = 1500 * time.Millisecond
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
 )
@@ -44,11 +40,10 @@ type load struct {
 	unreadAt           time.Time
 
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
-	ownDelay  int
-	isLagging bool
-	// starvedAt is the last sign that the node lacks the CPU time even for merged ranges.
-	starvedAt time.Time
-	stalls    stallMeter
+	ownDelay   int
+	isLagging  bool
+	starvation starvation
+	stalls     stallMeter
 	// electionPenalty follows getPenalty, but rises only entryHandoverDelay after it did at penaltyRoseAt.
 	electionPenalty int
 	penaltyRoseAt   time.Time
@@ -91,7 +86,7 @@ func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
 
 // IsBehind reports that a sibling, or most peers, have advertised a block that is not committed.
 func (t *Table) IsBehind() bool {
-	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.Lead() > 0 })
+	return isTrueOfSiblingOrMostPeers(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.Lead() > 0 })
 }
 
 // IsLiveSuspended reports that the node takes packs only.
@@ -198,13 +193,14 @@ const maxSiblingFetchWait = 3 * time.Second
 // by what it advertises.
 func (t *Table) updateBacklog(now time.Time) {
 	isFarBehind := t.updateLeads()
+	t.load.starvation.update(t, now)
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
 	isChainInTransfer := t.isChainInTransfer()
 	if !isChainInTransfer {
 		t.updateCongestion(now)
 	}
 	state := &t.load
-	isOverloaded := t.updateStarvation(now) || isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) ||
+	isOverloaded := t.IsStarved() || isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) ||
 		state.fetches.IsSiblingReceiving
 	if isOverloaded || state.hasBacklog {
 		state.backlogSeenAt = now
@@ -219,18 +215,6 @@ func (t *Table) updateBacklog(now time.Time) {
 	}
 }
 
-// updateStarvation reports that the node takes packs for lack of CPU time. Its delay then falls, so only a short lag
-// shows that it could afford ranges again.
-func (t *Table) updateStarvation(now time.Time) (isStarved bool) {
-	state, shortLead := &t.load, t.getLiveGap()/3
-	isStarved = state.ownDelay > 0 && now.Sub(state.starvedAt).Abs() < starvationRetention
-	isBehind := func(neighbor *Neighbor) bool { return neighbor.Lead() > shortLead }
-	if state.ownDelay >= starvedDelay || isStarved && t.isTrueOfSiblingOrMostPeers(isBehind) {
-		state.starvedAt, isStarved = now, true
-	}
-	return isStarved
-}
-
 // updateLeads updates hasBacklog, and reports whether a sibling or most peers are too far ahead for subscriptions.
 func (t *Table) updateLeads() (isFarBehind bool) {
 	state, gap := &t.load, t.getToleratedLead()
@@ -240,11 +224,14 @@ func (t *Table) updateLeads() (isFarBehind bool) {
 			neighbor.updateLead()
 		}
 	}
-	state.hasBacklog = t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
+	state.hasBacklog = isTrueOfSiblingOrMostPeers(
+		t.neighbors,
+		func(neighbor *Neighbor) bool { return neighbor.totalLead > gap },
+	)
 	if state.isLiveSuspended {
 		gap /= 2
 	}
-	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.liveLead > gap })
+	return isTrueOfSiblingOrMostPeers(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.liveLead > gap })
 }
 
 // isChainInTransfer reports that this node or a sibling fetches a creator's backlog that no subscription covers.
@@ -275,9 +262,9 @@ func (t *Table) resumeSubscriptions(now time.Time) {
 }
 
 // isTrueOfSiblingOrMostPeers reports whether condition holds for a sibling or for most peers.
-func (t *Table) isTrueOfSiblingOrMostPeers(condition func(*Neighbor) bool) bool {
+func isTrueOfSiblingOrMostPeers(neighbors []*Neighbor, condition func(*Neighbor) bool) bool {
 	peerBalance := 0
-	for _, neighbor := range t.neighbors {
+	for _, neighbor := range neighbors {
 		switch isTrue := condition(neighbor); {
 		case neighbor.isSibling && isTrue:
 			return true

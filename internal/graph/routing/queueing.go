@@ -122,7 +122,7 @@ func (t *Table) updateCongestion(now time.Time) {
 			t.load.congestedAt = now
 		}
 	}
-	if hasQueue && recentCount >= 2 && t.isTrueOfSiblingOrMostPeers(wasRecent) {
+	if hasQueue && recentCount >= 2 && isTrueOfSiblingOrMostPeers(t.neighbors, wasRecent) {
 		t.load.congestedAt = now
 	}
 }
@@ -141,5 +141,5 @@ func (t *Table) isQueueForming(now time.Time) bool {
 			delayedCount++
 		}
 	}
-	return !t.IsReadingLate() && delayedCount >= 2 && t.isTrueOfSiblingOrMostPeers(isDelayed)
+	return !t.IsReadingLate() && delayedCount >= 2 && isTrueOfSiblingOrMostPeers(t.neighbors, isDelayed)
 }

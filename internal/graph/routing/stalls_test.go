@@ -40,6 +40,7 @@ func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
 func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
 	f := newFixture(t)
 	f.addPeer("parent", 30)
+	f.addPeer("standby", 90).isStandby = true
 	runWithDelay := func(delay, duration time.Duration) {
 		for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(100 * time.Millisecond) {
 			f.SetOwnDelay(delay, false)

@@ -1,0 +1,39 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// starvedDelay, in milliseconds, is an own delay that takes several long ticks in a row. Packs shorten the ticks, so
+	// beside a backlog, starvedBacklogDelay is enough.
+	starvedDelay, starvedBacklogDelay = 240, 40
+	// starvationRetention spans several fetches.
+	starvationRetention = 1500 * time.Millisecond
+)
+
+// starvation tracks whether a node lacks the CPU time even for merged ranges. It then takes packs, and only a short
+// lag shows that it could afford ranges again. See journal/stalling-nodes.md.
+type starvation struct {
+	isActive bool
+	seenAt   time.Time
+}
+
+// IsStarved reports that the node takes packs for lack of CPU time.
+func (t *Table) IsStarved() bool { return t.load.starvation.isActive }
+
+func (s *starvation) update(t *Table, now time.Time) {
+	delay := t.load.ownDelay
+	s.isActive = delay > 0 && now.Sub(s.seenAt).Abs() < starvationRetention
+	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.load.hasBacklog ||
+		s.isActive && isBehindBy(t.neighbors, t.getLiveGap()/3) {
+		s.seenAt, s.isActive = now, true
+	}
+}
+
+// isBehindBy reports whether a sibling or most peers lead by over blockCount. Standby links advertise too seldom for that.
+func isBehindBy(neighbors []*Neighbor, blockCount uint64) bool {
+	current := slices.DeleteFunc(slices.Clone(neighbors), func(neighbor *Neighbor) bool { return neighbor.isStandby })
+	return isTrueOfSiblingOrMostPeers(current, func(neighbor *Neighbor) bool { return neighbor.Lead() > blockCount })
+}
