@@ -7,7 +7,7 @@ const MaxStreamedCallBytes = 16 << 10
 func IsStreamable(procedure string) bool {
 	switch procedure {
 	case LaceServiceRecordProposalProcedure, LaceServiceRecordVerdictProcedure, LaceServiceListVerdictsProcedure,
-		LaceServiceGetBlockProcedure, LaceServiceEraseProcedure:
+		LaceServiceGetBlockProcedure, LaceServiceEraseProcedure, LaceServiceSubmitTradeProcedure:
 		return true
 	}
 	return false

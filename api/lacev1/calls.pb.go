@@ -74,7 +74,7 @@ func (x *StreamCallsRequest) GetCancelledIds() []uint64 {
 	return nil
 }
 
-// One call of RecordProposal, RecordVerdict, ListVerdicts, GetBlock or Erase, with that method's right and limits.
+// One call of RecordProposal, RecordVerdict, SubmitTrade, ListVerdicts, GetBlock or Erase, with that method's right and limits.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and distinct among the stream's calls in progress.

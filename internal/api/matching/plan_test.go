@@ -1,0 +1,136 @@
+package matching
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/roster"
+)
+
+func (f *fixture) ageRecord(id block.ID, age time.Duration) {
+	f.own.changeRecord(id, func(record *sequencer.Content) { record.Metadata.RecordedAt = time.Now().Add(-age) })
+}
+
+func (f *fixture) discloseOwn(id block.ID) (disclosure *block.Disclosure) {
+	f.own.changeRecord(id, func(record *sequencer.Content) { disclosure = record.Record.Disclose(id, block.PartTerms) })
+	return disclosure
+}
+
+func TestReplayedProposalIsADuplicate(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	proposer := f.peers[0]
+	header, record := newProposal(f.derivePair(proposer), proposer.id, trade)
+	proposer.AppendHeader(header)
+	original := record.Disclose(proposer.Head(), block.PartTerms)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeApproved, original.Block)
+
+	proposer.AppendHeader(header)
+	replay, repetition := proposer.Head(), f.proposeAs(proposer, trade)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeApproved, original.Block)
+	proposer.answer(original, block.VerdictCommit)
+	proposer.answer(repetition, block.VerdictCommit)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeCommitted, original.Block)
+	f.expectEntries(map[block.ID]EntryState{replay: Duplicate, repetition.Block: Duplicate})
+}
+
+func TestProposalThatIsClosedWithoutAnApprovalHoldsNoTrade(t *testing.T) {
+	f := startFixture(t, 2)
+	for _, verdict := range []block.Verdict{block.VerdictCommit, block.VerdictCancel, block.VerdictSupersede} {
+		trade := newTrade("terms")
+		f.peers[0].answer(f.proposeAs(f.peers[0], trade), verdict)
+		f.receiveAll()
+		if step := f.submit(f.peers[0], trade); step.State != TradeProposed || step.Proposal == nil {
+			t.Errorf("after the verdict %v the step is %+v, expected an own proposal", verdict, step)
+		}
+	}
+}
+
+func TestCounterpartyThatApprovesAndCommitsBothCrossingProposalsGetsOneCommit(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	other, own := f.peers[0], f.submit(f.peers[0], trade).Decision
+	crossing := f.proposeAs(other, trade)
+	f.receiveAll()
+	f.expectEntries(map[block.ID]EntryState{crossing.Block: Crossed})
+	f.expectStep(other, trade, TradeProposed, own)
+	other.answer(f.discloseOwn(own), block.VerdictApprove)
+	other.answer(crossing, block.VerdictCommit)
+	f.receiveAll()
+	f.expectStep(other, trade, TradeCommitted, own)
+	f.expectStep(other, trade, TradeCommitted, own) // The commit is not published yet.
+	f.expectEntries(map[block.ID]EntryState{crossing.Block: Duplicate})
+}
+
+func TestLowerIDYieldsOnceBothProposalsHaveWaited(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	other, own := f.peers[0], f.submit(f.peers[0], trade).Decision
+	crossing := f.proposeAs(other, trade)
+	f.receiveAt(time.Now().Add(-2 * maxYieldDelay))
+	f.ageRecord(own, -time.Hour)
+	f.expectStep(other, trade, TradeProposed, own)
+	f.ageRecord(own, 2*maxYieldDelay)
+	f.expectStep(other, trade, TradeApproved, crossing.Block)
+
+	// The counterparty has yielded at the same time.
+	other.answer(f.discloseOwn(own), block.VerdictApprove)
+	other.answer(crossing, block.VerdictCancel)
+	f.receiveAll()
+	if step := f.submit(other, trade); step.State != TradeProposed || step.Decision == own {
+		t.Errorf("the step is %+v, expected a new proposal", step)
+	}
+}
+
+func TestProposalIsRenewedAfterTheRotationInterval(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	other, own := f.peers[0], f.submit(f.peers[0], trade).Decision
+	// A renewal at the counterparty's rotation would show everyone whom the proposal is for.
+	other.publishKey()
+	f.receiveAll()
+	f.expectStep(other, trade, TradeProposed, own)
+	f.ageRecord(own, DefaultRotationInterval+time.Minute)
+	if step := f.submit(other, trade); step.State != TradeProposed || step.Decision == own {
+		t.Errorf("the step is %+v, expected a new proposal", step)
+	}
+}
+
+func TestReadmissionSettlesNoTradeAgain(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	former := f.peers[0]
+	proposal := f.proposeAs(former, trade)
+	f.receiveAll()
+	f.expectStep(former, trade, TradeApproved, proposal.Block)
+	former.answer(proposal, block.VerdictCommit)
+	f.proposeAs(former, newTrade("unmatched"))
+	f.receiveAll()
+
+	successor := f.network.NewApplicant(len(f.network.Members))
+	for _, change := range []roster.Change{
+		{Revoke: &roster.Revocation{LastGood: former.Head()}},
+		{Admit: &roster.Admission{Member: successor.Description, Predecessor: &former.id}},
+	} {
+		current := f.replica.Roster()
+		f.replica.roster.Store(must(current.Apply(f.network.Amend(current, change))))
+	}
+	f.expectEntries(nil)
+	if _, err := f.PlanStep(
+		t.Context(),
+		former.id,
+		newTrade("terms"),
+	); connect.CodeOf(
+		err,
+	) != connect.CodeFailedPrecondition {
+		t.Errorf("a trade with a revoked member returns %v, expected failed_precondition", err)
+	}
+	readmitted := &peer{Chain: successor.NewChain(), id: successor.ID}
+	f.peers = append(f.peers, readmitted)
+	readmitted.publishKey()
+	f.proposeAs(readmitted, trade)
+	f.receiveAll()
+	f.expectStep(readmitted, trade, TradeCommitted, proposal.Block)
+}
