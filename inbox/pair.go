@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -71,10 +72,15 @@ func DerivePairKey(privateKey *ecdh.PrivateKey, publicKey block.Tag, route Route
 	return key, err
 }
 
+// cipherBuffers spares the test of each proposal two allocations, since the arguments of cipher.Block escape.
+var cipherBuffers = sync.Pool{New: func() any { return new([aes.BlockSize]byte) }}
+
 func (k *PairKey) computeAddress(metadataDigest *block.Tag) [addressBytes]byte {
-	var output [aes.BlockSize]byte
-	k.addressCipher.Encrypt(output[:], metadataDigest[:aes.BlockSize])
-	return [addressBytes]byte(output[:])
+	buffer, _ := cipherBuffers.Get().(*[aes.BlockSize]byte)
+	defer cipherBuffers.Put(buffer)
+	copy(buffer[:], metadataDigest[:])
+	k.addressCipher.Encrypt(buffer[:], buffer[:])
+	return [addressBytes]byte(buffer[:])
 }
 
 // applyLabelMask masks the hashes of a label in place, or unmasks them.

@@ -17,6 +17,13 @@ const stepBytes = 512 << 10
 // chainPositions has a sequence of each member's main branch. That of an absent member is 0.
 type chainPositions map[block.MemberID]uint64
 
+func (p chainPositions) countBlocks() (count uint64) {
+	for _, sequence := range p {
+		count += sequence
+	}
+	return count
+}
+
 // searchState is what a snapshot stores.
 type searchState struct {
 	history chainHistory
@@ -33,8 +40,10 @@ type follower struct {
 	options *Options
 	searchState
 	// keys are those with which the state was prepared, or nil before the snapshot is read.
-	keys    *ownKeys
-	scanner *blockstore.Scanner
+	keys *ownKeys
+	// oldestKeySequence is that of the oldest live key so far. Unlike keys, it outlasts a seed.
+	oldestKeySequence uint64
+	scanner           *blockstore.Scanner
 	// addedCount counts the entries so far, and restartCount the times that earlier blocks were to be searched again.
 	addedCount, restartCount uint64
 	// nextSave is the time of the next snapshot, and hasChanged set if the last one is outdated.
@@ -90,6 +99,12 @@ func (f *follower) adoptKeys(keys *ownKeys) {
 	// A restore can have lost the records because of which entries were removed.
 	if f.history != keys.chainHistory || len(keys.live) == 0 {
 		f.searchState = f.newState(keys.chainHistory)
+	} else if oldest := &keys.live[0]; oldest.record.Sequence != f.oldestKeySequence &&
+		f.searched.countBlocks() < oldest.floor.countBlocks() { // The blocks in between are for erased keys.
+		f.searchState = f.newState(keys.chainHistory)
+	}
+	if len(keys.live) > 0 {
+		f.oldestKeySequence = keys.live[0].record.Sequence
 	}
 	f.directory.setOwnKeys(keys.live)
 	for _, key := range keys.live {

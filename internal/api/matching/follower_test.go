@@ -1,6 +1,7 @@
 package matching
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -91,6 +92,29 @@ func TestRestartContinuesFromTheSnapshot(t *testing.T) {
 	if count := f.follower.addedCount; count != 1 {
 		t.Errorf("the search has added %d entries since the start, expected only the new one", count)
 	}
+}
+
+func TestErasureOfAKeySkipsItsUnsearchedBlocks(t *testing.T) {
+	f := startFixture(t, 2)
+	f.expectEntries(nil)
+	f.Close()
+	for range 10 {
+		f.proposeAs(f.peers[0], newTrade("terms"))
+	}
+	f.peers[0].publishKey()
+	f.receiveAll()
+	erased := f.keyring.getKeys()
+	f.check(f.keyring.appendKey(t.Context(), erased))
+	f.check(f.own.EraseRecords(t.Context(), listRecords(erased.live)))
+	expected := f.proposeAs(f.peers[0], newTrade("terms")).Block
+	f.receiveAll()
+
+	restarted := follower{options: &f.options}
+	if _, err := restarted.step(must(f.keyring.refresh(t.Context()))); !errors.Is(err, errNoSeed) {
+		t.Errorf("the first step returns %v, expected a search from the floor of the new key", err)
+	}
+	f.Service = Start(f.options)
+	f.expectEntries(map[block.ID]EntryState{expected: Unmatched})
 }
 
 func TestSweepRemovesEntriesThatNoCallLists(t *testing.T) {

@@ -68,9 +68,9 @@ func (s *Service) findSeed(ctx context.Context, own *ownKeys) (*seed, error) {
 	return result, ctx.Err()
 }
 
-// applySeed ignores a seed from before a restore.
+// applySeed ignores a seed from before a restore or the erasure of its key.
 func (f *follower) applySeed(found *seed) {
-	if found.history != f.history {
+	if found.history != f.history || found.keySequence != f.oldestKeySequence {
 		return
 	}
 	for member, keys := range found.keys {

@@ -2,7 +2,6 @@ package matching
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -107,9 +106,16 @@ func (t *table) remove(entry *Entry) {
 
 // listAfter returns up to limit entries of kinds, by proposer and sequence, whose sequences exceed getPassed of their proposer.
 func (t *table) listAfter(kinds kindNames, getPassed func(block.MemberID) uint64, limit int) (entries []*Entry) {
-	for _, proposer := range slices.SortedFunc(maps.Keys(t.byProposer), block.MemberID.Compare) {
-		list := t.byProposer[proposer]
-		start, _ := list.search(getPassed(proposer) + 1)
+	var proposers []block.MemberID
+	for proposer, list := range t.byProposer {
+		if list[len(list)-1].ID.Sequence > getPassed(proposer) {
+			proposers = append(proposers, proposer)
+		}
+	}
+	slices.SortFunc(proposers, block.MemberID.Compare)
+	for ; len(proposers) > 0 && len(entries) < limit; proposers = proposers[1:] {
+		list := t.byProposer[proposers[0]]
+		start, _ := list.search(getPassed(proposers[0]) + 1)
 		for i := start; i < len(list) && len(entries) < limit; i++ {
 			if kinds.allows(list[i].Label.Kind) {
 				entries = append(entries, list[i])

@@ -279,5 +279,10 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			return trial{func(s service) { must(s.GetStatus(ctx, &lacev1.GetStatusRequest{})) }, []any{"status"}}
 		}},
 	}
-	return append(features, newDecisionFeatures(own, other, writeFile, directory)...)
+	genesis := filepath.Join(filepath.Dir(flag.Arg(0)), "..", "genesis.json")
+	return slices.Concat(
+		features,
+		newDecisionFeatures(own, other, writeFile, directory),
+		newInboxFeatures(own, other, writeFile, genesis),
+	)
 }
