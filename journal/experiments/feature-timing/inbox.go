@@ -3,6 +3,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/decision"
 )
+
+var otherHistoryCount = flag.Int("other-history", 100_000, "records that organization 1 appends before the inbox is timed")
 
 // tradePair is one trade, as organizations 0 and 1 submit it.
 type tradePair struct{ own, other *lacev1.SubmitTradeRequest }
@@ -26,7 +29,7 @@ func newTradePair(termsBytes int) tradePair {
 }
 
 func newInboxFeatures(own, other *client.Client, writeFile func([]byte) string, genesis string) []feature {
-	for range *historyCount / 4000 {
+	for range *otherHistoryCount / 4000 {
 		must(other.BatchAppend(ctx, newBatch(4000, 16)))
 	}
 	waitForBlock(own, must(other.EnableInbox(ctx, &lacev1.EnableInboxRequest{})).GetKeyId())
