@@ -10,8 +10,11 @@ import (
 
 func delayResponses(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		time.Sleep(time.Second)
-		next(w, request)
+		select {
+		case <-time.After(time.Second):
+			next(w, request)
+		case <-request.Context().Done(): // A handler that outlives the last test counts as a leak.
+		}
 	}
 }
 
