@@ -130,7 +130,7 @@ func TestSweepRemovesEntriesThatNoCallLists(t *testing.T) {
 		f.submit(f.peers[0], trade)
 	}
 	f.check(f.sweep(t.Context(), new(sweeper)))
-	if entries := f.listAfter(Position{}.getPassed, tradeCount); len(entries) != 1 {
+	if entries := f.listAfter(nil, Position{}.getPassed, tradeCount); len(entries) != 1 {
 		t.Errorf("the table has %d entries, expected the one that is open", len(entries))
 	}
 }

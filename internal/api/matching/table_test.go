@@ -29,7 +29,7 @@ func TestTableMatchesASet(t *testing.T) {
 		}
 		var listed, byTrade []block.ID
 		for position := (Position{}); ; {
-			page := entries.listAfter(position.getPassed, 4)
+			page := entries.listAfter(nil, position.getPassed, 4)
 			if len(page) == 0 {
 				break
 			}
