@@ -48,7 +48,8 @@ type Skip struct {
 	readSerial uint32
 }
 
-// StartSkip returns nil unless target saves at least minSegmentCount segments and the store has no block beyond it.
+// StartSkip returns nil unless the store has no block beyond target, and that saves at least minSegmentCount segments or
+// as many as it discards.
 func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, error) {
 	heads := s.Committed().ListAllHeads()
 	serial, err := s.archive.NewReader(target.Checkpoint).FindSerial(func(reached archive.Sequences) bool {
@@ -56,13 +57,13 @@ func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, err
 			return reached.Get(head.Creator) < head.Sequence && !s.Committed().HasForks(head.Creator)
 		})
 	})
-	if err != nil || serial+minSegmentCount > target.Serial {
+	_, floorSerial := s.GetFloor()
+	if err != nil || serial+min(minSegmentCount, serial-min(serial, floorSerial)) > target.Serial {
 		return nil, err
 	}
 	if next, err := s.buildSkippedFloor(target); next == nil {
 		return nil, err
 	}
-	_, floorSerial := s.GetFloor()
 	return &Skip{store: s, target: target, heads: heads, firstSerial: serial, readSerial: floorSerial}, nil
 }
 

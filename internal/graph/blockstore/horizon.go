@@ -6,7 +6,7 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// recentHistorySegmentCount segments, 512 MiB, are local at every node: half of what one keeps after a skip or on a full
+// recentHistorySegmentCount segments, 512 MiB, are local at every node: less than one keeps after a skip or on a full
 // disk, since the same blocks can take fewer bytes there.
 const recentHistorySegmentCount = 16
 

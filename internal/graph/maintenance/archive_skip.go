@@ -13,8 +13,12 @@ import (
 // ErrSkipping is passed to Options.OnFailure so that the node opens its storage again, which then skips to the archive.
 var ErrSkipping = errors.New("the graph is far behind, and continues from the archive")
 
-// minFetchedSegmentCount applies to a window of only a few segments.
-const minFetchedSegmentCount = 2
+const (
+	// maxFetchedBytes exceeds the history in which no pointer is old.
+	maxFetchedBytes = 768 << 20
+	// minFetchedSegmentCount applies to a window of only a few segments.
+	minFetchedSegmentCount = 2
+)
 
 // skipper lets a node that is empty or far behind take the history from the archive, which two nodes have verified,
 // instead of fetching it. It asks each sibling once per link.
@@ -31,7 +35,7 @@ type skipper struct {
 // countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
 // would each take a request. The sibling has those segments locally.
 func (s *skipper) countFetchedSegments() uint32 {
-	return uint32(max(min(s.WindowBytes/3, minWindowBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
+	return uint32(max(min(s.WindowBytes/3, maxFetchedBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
 }
 
 func (s *skipper) runHeartbeat() {
