@@ -16,6 +16,9 @@ import (
 // The file skipName asks the next Open to skip to an archive segment: SkipTarget.code | CRC-32C (4).
 const skipName = "skip"
 
+// minSkippedCount segments take longer to fetch than the storage takes to open again.
+const minSkippedCount = 8
+
 // SkipTarget is a committed archive segment, at whose end a store that is far behind can continue without fetching
 // the blocks before it.
 type SkipTarget struct {
@@ -49,7 +52,7 @@ type Skip struct {
 }
 
 // StartSkip returns nil unless the store has no block beyond target, and that saves at least minSegmentCount segments or
-// as many as it discards.
+// as many as it discards, and then at least minSkippedCount.
 func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, error) {
 	heads := s.Committed().ListAllHeads()
 	serial, err := s.archive.NewReader(target.Checkpoint).FindSerial(func(reached archive.Sequences) bool {
@@ -58,7 +61,7 @@ func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, err
 		})
 	})
 	_, floorSerial := s.GetFloor()
-	if err != nil || serial+min(minSegmentCount, serial-min(serial, floorSerial)) > target.Serial {
+	if err != nil || serial+min(minSegmentCount, max(serial-min(serial, floorSerial), minSkippedCount)) > target.Serial {
 		return nil, err
 	}
 	if next, err := s.buildSkippedFloor(target); next == nil {
