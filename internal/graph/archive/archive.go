@@ -162,7 +162,7 @@ type Archive struct {
 	isConcurrent bool
 
 	mu sync.Mutex
-	// cache maps a hash to the decoded content.
+	// cache maps a hash to the content, which is decoded once it was read.
 	cache  *lru.Cache[block.Hash, any]
 	damage map[uint32]struct{}
 	// recentMisses has the ends of the stripes of the last lookups that have missed the cache.

@@ -364,9 +364,14 @@ func (s *Segment) Store() error {
 	for _, encoding := range s.encodings {
 		contents = append(contents, slices.Repeat([][]byte{encoding}, copyCount)...)
 	}
-	return s.archive.runEach(len(suffixes), func(index int) error {
+	err := s.archive.runEach(len(suffixes), func(index int) error {
 		return s.archive.write(s.Checkpoint.GetUpload(), suffixes[index], contents[index])
 	})
+	// The next segment starts from these, which would take three requests in sequence.
+	for index := 0; index < len(s.parts) && err == nil; index++ {
+		s.archive.addCached(s.parts[index].hash, s.encodings[index], s.parts[index].length)
+	}
+	return err
 }
 
 // Release frees the content. Only Delete may follow.

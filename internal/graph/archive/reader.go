@@ -25,15 +25,19 @@ func (a *Archive) NewReader(checkpoint Checkpoint) Reader {
 }
 
 // loadPart returns decoded metadata, which takes memoryFactor times its size. The caller must not modify it.
-func loadPart[T any](r Reader, part Reference, memoryFactor int, code func(*T, *binenc.Codec)) (*T, error) {
-	if cached, isCached := r.archive.findCached(part.hash).(*T); isCached {
-		return cached, nil
+func loadPart[T any](r Reader, part Reference, memoryFactor int, code func(*T, *binenc.Codec)) (_ *T, err error) {
+	cached := r.archive.findCached(part.hash)
+	if decoded, isDecoded := cached.(*T); isDecoded {
+		return decoded, nil
 	}
 	if r.IsCacheOnly {
 		return nil, ErrNotCached
 	}
 	loaded := new(T)
-	data, err := r.archive.readMetadata(part)
+	data, isCached := cached.([]byte)
+	if !isCached {
+		data, err = r.archive.readMetadata(part)
+	}
 	if err == nil {
 		err = decode(data, func(c *binenc.Codec) { code(loaded, c) })
 	}
