@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
@@ -133,4 +134,20 @@ func TestReadmissionSettlesNoTradeAgain(t *testing.T) {
 	f.proposeAs(readmitted, trade)
 	f.receiveAll()
 	f.expectStep(readmitted, trade, TradeCommitted, proposal.Block)
+}
+
+func TestRejectionCountsBeforeItIsPublished(t *testing.T) {
+	f := startFixture(t, 2)
+	trade := newTrade("terms")
+	proposal := f.proposeAs(f.peers[0], trade)
+	f.receiveAll()
+	must(
+		f.options.Decisions.RecordVerdict(
+			t.Context(),
+			decisions.VerdictRequest{Disclosure: proposal, Verdict: block.VerdictReject},
+		),
+	)
+	if step := f.submit(f.peers[0], trade); step.State != TradeProposed {
+		t.Errorf("the trade has state %d in %s, expected an own proposal", step.State, step.Decision)
+	}
 }
