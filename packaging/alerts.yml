@@ -204,6 +204,14 @@ groups:
           summary: "Records and erasures have not reached the continuous backup for {{ $value | humanizeDuration }}, says {{ $labels.instance }}."
           action: Run lace status, which names the cause. Restore the store, or give all three nodes the same archive.key_file. The first upload of a long log also raises it.
 
+      - alert: LaceInboxKeyOverdue
+        expr: lace_inbox_key_overdue_seconds > 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An inbox key should have been replaced or erased {{ $value | humanizeDuration }} ago, says {{ $labels.instance }}."
+          action: The leader's log names the cause. Check that it can append, and that all three nodes have the same inbox.rotation_interval and time.
+
       - alert: LaceSiteAway
         expr: lace_site_away == 1 or lace_site_mismatch == 1
         for: 1m

@@ -98,6 +98,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="LaceBackupIsOld",instance="a"}', value: 1 }
 
+  - name: an inbox key that stays overdue raises an alert, and one that an outage has delayed does not
+    interval: 1m
+    input_series:
+      - { series: 'lace_inbox_key_overdue_seconds{job="lace",instance="a"}', values: 3600+60x10 }
+      - { series: 'lace_inbox_key_overdue_seconds{job="lace",instance="b"}', values: 0x8 9000 0 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="LaceInboxKeyOverdue",instance="a"}', value: 1 }
+
   - name: a site that stays away raises an alert, and a restart does not
     interval: 1m
     input_series:

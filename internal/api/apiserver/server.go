@@ -261,6 +261,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 // GetDecisions returns the service whose lag the node reports.
 func (s *Server) GetDecisions() *decisions.Service { return s.backend.decisions }
 
+// GetInbox returns the service whose overdue keys the node reports.
+func (s *Server) GetInbox() *matching.Service { return s.backend.inbox }
+
 // CheckAccessLog fails while the disk blocks the access log, and so every call that it records.
 func (s *Server) CheckAccessLog() error { return s.backend.accessLog.CheckStall() }
 

@@ -71,6 +71,14 @@ func (k *ownKeys) listExpired(now time.Time, interval time.Duration) (expired []
 	return expired
 }
 
+// getOverdueTime returns for how long a rotation or an erasure has been due by age.
+func (k *ownKeys) getOverdueTime(now time.Time, interval time.Duration) time.Duration {
+	if len(k.live) == 0 {
+		return 0
+	}
+	return max(now.Sub(k.live[min(1, len(k.live)-1)].recordedAt)-interval, 0)
+}
+
 func listRecords(keys []ownKey) (records []block.ID) {
 	for i := range keys {
 		records = append(records, keys[i].record)

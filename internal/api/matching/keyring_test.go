@@ -40,6 +40,22 @@ func TestRotationAndErasureFollowTheAgesOfTheKeys(t *testing.T) {
 	}
 }
 
+func TestKeysAreOverdueSinceTheFirstMissedRotationOrErasure(t *testing.T) {
+	now := time.Now()
+	for _, c := range []struct {
+		ages     []time.Duration
+		expected time.Duration
+	}{{nil, 0}, {[]time.Duration{9}, 2}, {[]time.Duration{13, 6}, 0}, {[]time.Duration{17, 10, 3}, 3}} {
+		var keys ownKeys
+		for _, age := range c.ages {
+			keys.live = append(keys.live, ownKey{recordedAt: now.Add(-age)})
+		}
+		if overdue := keys.getOverdueTime(now, 7); overdue != c.expected {
+			t.Errorf("keys of the ages %v are overdue by %v, expected %v", c.ages, overdue, c.expected)
+		}
+	}
+}
+
 func TestNoKeyIsAppendedBesideTheEarlierRelease(t *testing.T) {
 	f := newFixture(t, 2)
 	f.Close()

@@ -142,6 +142,11 @@ func (s *Service) EnableInbox(ctx context.Context, replacesKey bool) (block.ID, 
 	return keys.getNewest().record, nil
 }
 
+// GetKeyOverdueTime returns for how long a key should have been replaced or erased, by the keys that the node has last read.
+func (s *Service) GetKeyOverdueTime() time.Duration {
+	return s.keyring.getKeys().getOverdueTime(time.Now(), s.options.RotationInterval)
+}
+
 // scan searches the next part of the log.
 func (s *Service) scan(ctx context.Context) (isAtEnd bool, err error) {
 	s.mutex.Lock()

@@ -69,6 +69,8 @@ func (e emitter) collectNode(s *Snapshot) {
 		"member", s.Self.Member.String(), "node_index", strconv.Itoa(s.Self.NodeIndex), "version", buildinfo.Version())
 	e.emitFlag("ready", "Whether /readyz passes.", s.IsReady)
 	e.emitGauge("decision_lag_seconds", "How long the decision states have been behind.", s.DecisionLag.Seconds())
+	e.emitGauge("inbox_key_overdue_seconds", "How long the rotation or erasure of an inbox key has been due.",
+		s.InboxKeyOverdueTime.Seconds())
 	e.emitCounter("long_steps", "Steps that blocked an event loop for over a second.", s.LongStepCount)
 	const expiryName, expiryHelp = "certificate_expiry_timestamp_seconds", "When the node's certificate expires."
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")

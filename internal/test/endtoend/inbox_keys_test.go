@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/inbox"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -167,6 +168,38 @@ func TestInboxKeysAreErasedThroughFailoverAndRestore(t *testing.T) {
 	}
 	settleTrade(newTestTrade(), proposer, o)
 	settleTrade(newTestTrade(), o, proposer)
+}
+
+func TestContinuousBackupRestoresOnlyTheLiveInboxKey(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o, proposer := organizations[0], organizations[1]
+	o.setArchive(config.Archive{Directory: t.TempDir(), KeyFile: generateArchiveKey(t)})
+	startAll(organizations...)
+	erasedID := enableInboxes(organizations...)[0]
+	traces := map[string][]byte{"private key": o.findPrivateKey(erasedID).Bytes()}
+	o.waitForBackup()
+	o.runInbox("enable", "--replace-key")
+	runLace(t, "--profile", o.Profile, "erase", erasedID)
+	proposer.waitForBlock(t, o.appendRecord().String())
+	settled, open := newTestTrade(), newTestTrade()
+	settledID, openID := settleTrade(settled, proposer, o), proposeTrade(open, proposer, o)
+	o.waitForBackup()
+	o.restoreFromArchive()
+	o.waitUntilTracesAreGone(traces)
+	o.expectInbox(map[string]lacev1.InboxState{openID: lacev1.InboxState_INBOX_STATE_UNMATCHED})
+	expectCommit(settled, proposer, o, settledID)
+	expectCommit(open, proposer, o, openID)
+}
+
+func TestRevokedMemberErasesItsInboxKeys(t *testing.T) {
+	t.Parallel()
+	organizations := startInboxes(t, 3, 0)
+	revoked := organizations[2]
+	keyID := enableInboxes(organizations...)[2]
+	traces := map[string][]byte{"private key": revoked.findPrivateKey(keyID).Bytes()}
+	submitRevocation(t, organizations[:2], revoked, keyID)
+	revoked.waitUntilTracesAreGone(traces)
 }
 
 func TestRestoredMemberRejoinsItsTradesWithoutAFile(t *testing.T) {
