@@ -1,0 +1,46 @@
+# The inbox
+
+## The problem
+
+A party needed a disclosure file for every proposal, so two banks that both held a trade's terms still needed a second channel. Only
+hashes, signatures and credentials may leave an organization, and the block format was fixed. [format.md](../docs/format.md#addressed-proposals)
+has the construction, and [performance.md](../docs/performance.md#inbox) the figures. No cryptographer has reviewed it.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who prevents a second commit | The node. The record that keeps a trade's proposal, from either side, has the trade's next idempotency key, so the own log admits one | The application: every client would repeat it. Checking the graph before and after an append: a delayed call and a dishonest counterparty defeat that. A record that claims the trade: a fourth block |
+| The calls | One `SubmitTrade` that takes the next step | Both sides always propose: five blocks. Verdicts without a call: a node would commit what the books have withdrawn |
+| Crossing proposals | The higher ID cancels; after 30 s either does | Only the higher ID: it may have lost the key |
+| The address | One AES block of the metadata's digest, 44 ns per pair of keys | HMAC: 0.73 µs for four pairs in the prototype, so 0.011 core at the peak. A counter: one lost record breaks it. A hash of the reference: it links the two proposals of a crossing |
+| The party needs the metadata's digest | A second tag, which cost the prototype 0.017 core in the index | Deriving the metadata: the tag would have to carry `recorded_at` |
+| Guessable references | Refused | Protecting them needs a key that forgets one trade, which the standard library lacks |
+| The kind and reference in the terms | A prefix without a flag, so earlier verifiers still read the rule | A new version of the envelope |
+| The private key | The payload of an own record, so replication, backups and erasure apply | A file on each node |
+| The open entries | A bounded table with a snapshot. It is only a hint: a missing entry costs a second proposal | A watch without state: each list would search the log. A B-tree on disk: erasure would have to reach its free pages |
+| A proposal that overtakes a sibling's new key | The key's record has the heads from before it, and the search returns there | Holding the search until the key is read: it would stall without a quorum |
+| Renewing an unanswered proposal | By its own age | When the counterparty rotates: the timing would name the addressee |
+| An audit of one kind | A second set of parts in the request, so an earlier node opens less. `verify --require` then needs every other record's metadata | Filtering the blocks: a gap proves nothing |
+
+## What was checked
+
+- Twelve faults were planted in the plan, the search and the binding. One survived, an unpublished rejection, and got its test.
+- A script that was written from format.md alone reproduces `inbox.json`.
+- Of 73 rewritings of a trade list as spreadsheets save them, 40 read the same and 32 are refused with their cause. None is misread, and
+  one has no rows.
+- The first search cost up to 0.020 core, and 0.034 with a watch. It allocated for each test of an address, and searched every proposer's
+  entries for each page.
+
+## What is left
+
+- A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. So would
+  searching the new blocks first, since the table is only a hint.
+- That search starts with every member's key from the reference index, which reads the archive.
+- A UUID that consists of a random prefix and a counter passes as random.
+- An older backup or disk has the erased key. With a known reference, it tests guesses of the terms.
+- A counterparty can take an approval and never close. Nothing expires yet.
+- `SettleTrades` answers at once, so the timing of a quiet pair's blocks suggests who trades with whom.
+- A restore from a backup without the inbox key cannot read the lost approvals, so a dishonest duplicate could get a second one.
+- A call examines a trade's last 8 proposals and 256 decisions. A node keeps 32 keys of a member, and derives 2 pairs per second for it.
+- `--kind` trusts the labels. A verdict on a decision that is no trade has the kind that its caller gave it.
