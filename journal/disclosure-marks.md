@@ -42,3 +42,20 @@ Records of decisions are cleared by their row in the stored states once that is 
 - `abandon` does not override the proposer's own guard. A list of IDs that needs the flag for one silent proposer would otherwise leave
   other members' funds reserved, although a cancellation is always possible.
 - The first disclosure of an appended record needs a commit, so it is `unavailable` at a follower that has stopped storing the log.
+
+## Why some erasures still search
+
+The search remains for a record that anyone may answer and that has no closing: one of `Append` that was disclosed or is older than the marks, and an
+open proposal without a rule. The released manual promises a refusal exactly if such a record has an answer. Each member's tag is a keyed hash of that
+member, so for all that a node can tell, any one hash that it skips is the answer. The cost is two keys per member, and each key costs what a
+[lookup](reference-index.md) does. No index changes the first factor.
+
+| Way to a constant cost | Why not |
+|---|---|
+| The erasure's block also cancels the record | A retention job that relies on the refusal would cancel answered decisions, and destroy their terms |
+| Refuse every such record until it is cancelled | It breaks the erasure of each exported record |
+| Await all members' tags from the disclosure on | The same hashes at another time, and 5 KB of memory per record with 300 members |
+| Keep the HMAC's inner state, so that the proposer can close after the erasure | The erased record could still be linked to its verdicts |
+| Each answer also carries the proposal's sequence, encrypted for the proposer under a key of the pair | Constant, and unlinkable for others. It needs a new format for all members and a second tag, and covers no earlier answer. Not built; the keys of the inbox would serve |
+
+A closed record of `Append` no longer searches: its own closing takes three keys. Each check also passed over the roster for the standing, which is now cached.

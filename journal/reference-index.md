@@ -75,6 +75,10 @@ a tag's key; omitting it would save 8 of 23 bytes per entry, and needs a new for
 A replaced node was ready before its index, since the tracker's first step counted `ErrBehind` as an ordinary failure. It now repeats that step at
 once, also under overload, unless the disk is full.
 
+In the first 30-minute run of `decision-peak.json`, the merge into 268 million entries began at minute 26. It wrote 360,000 entries/s, and the busiest
+node went from 0.58 to 0.64 core. A merge of over 16 million entries now writes three for each flushed one while the node is busy. A fixed rate would
+have been simpler, but every large level needs the rate of the flushes, so three levels would have outrun it. The price is that a restart discards more work.
+
 ## Witnesses among late members
 
 The search stopped early only if every remaining member's head preceded its position. One member that was admitted later, or had been away, therefore

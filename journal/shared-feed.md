@@ -47,4 +47,4 @@ then has to name every member's head.
 
 A watch sends a whole cursor again once the suffixes are as long as one, so its bytes follow its blocks, amortized. Suffixes wait for the
 finalized upgrade, because a sibling of version 4 refuses them. For other clients the watch keeps its cursor sorted, checks only the changed
-heads for a second holder, and sends at most 4 MB/s of cursors. `WatchDecisions` still sends a whole position with each response.
+heads for a second holder, and sends at most 4 MB/s of cursors. `WatchDecisions` has [its own design](decision-cursors.md).
