@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
 )
@@ -42,6 +43,7 @@ type scrubber struct {
 	// readsDevice makes the pass evict each file from the page cache before it reads it. evicted is in the segment's log.
 	readsDevice bool
 	evicted     pagecache.Cursor
+	buffer      []byte
 }
 
 // advance checks about maxBytes, and reports whether it reached the end.
@@ -196,7 +198,9 @@ func (s *scrubber) scrubRecords(limit uint32, maxBytes int64) (int64, error) {
 	at := &s.at
 	start := at.offset
 	stepBytes := uint32(min(maxBytes, maxReadBytes, int64(limit-start)))
-	data := make([]byte, min(stepBytes+maxRecordBytes, limit-start))
+	byteCount := int(min(stepBytes+maxRecordBytes, limit-start))
+	s.buffer = slices.Grow(s.buffer[:0], byteCount)
+	data := s.buffer[:byteCount]
 	s.evictLog(int64(start) + int64(len(data)))
 	err := s.store.readLog(data, *at, sequentialAccess)
 	if err := cmp.Or(s.store.rewrites.check(at.segment, s.enteredAt), err); err != nil {
