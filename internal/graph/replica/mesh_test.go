@@ -27,7 +27,8 @@ type mesh struct {
 	chains  []*testnetwork.Chain
 	nodes   []*node
 	// outsideBytes counts, per member, the bytes sent to it by other organizations.
-	outsideBytes map[block.MemberID]int
+	outsideBytes  map[block.MemberID]int
+	isEntrySingle bool
 	// tap, unless it is nil, sees every frame.
 	tap func(from, to network.Peer, frame []byte)
 }
@@ -47,11 +48,16 @@ type node struct {
 
 // newMesh starts organizations in a ring in which each has 2*reach peers.
 func newMesh(t *testing.T, organizationCount, reach int) *mesh {
+	return newMeshWithEntries(t, organizationCount, reach, 2)
+}
+
+func newMeshWithEntries(t *testing.T, organizationCount, reach, entryCount int) *mesh {
 	m := &mesh{
-		T:            t,
-		Scheduler:    scheduler.New(1),
-		members:      testnetwork.New(1, organizationCount),
-		outsideBytes: map[block.MemberID]int{},
+		isEntrySingle: entryCount == 1,
+		T:             t,
+		Scheduler:     scheduler.New(1),
+		members:       testnetwork.New(1, organizationCount),
+		outsideBytes:  map[block.MemberID]int{},
 	}
 	m.links = simnet.New(m.Scheduler, simnet.Options{
 		MaxJitter: time.Millisecond, WindowBytes: 8 << 20,
@@ -103,15 +109,16 @@ func (m *mesh) start(n *node) {
 	}
 	n.store = testnetwork.Must(blockstore.Open(options))
 	n.Replica = testnetwork.Must(New(Options{
-		Loop:      n.loop,
-		FS:        fs,
-		Directory: "membership",
-		Store:     n.store,
-		Roster:    m.members.Roster,
-		Self:      n.peer,
-		Memory:    n.memory,
-		Random:    m.NewRandom(),
-		OnFailure: func(err error) { m.Errorf("%s failed: %v", n.peer, err) },
+		Loop:        n.loop,
+		FS:          fs,
+		Directory:   "membership",
+		Store:       n.store,
+		Roster:      m.members.Roster,
+		Self:        n.peer,
+		Memory:      n.memory,
+		SingleEntry: m.isEntrySingle,
+		Random:      m.NewRandom(),
+		OnFailure:   func(err error) { m.Errorf("%s failed: %v", n.peer, err) },
 	}))
 	m.links.Attach(n.peer, n.Replica)
 }

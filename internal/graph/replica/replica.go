@@ -69,10 +69,10 @@ type Options struct {
 	IgnoresLoad bool
 	// PackJobLimit is how many packs are built, and verified, at once. The default is 1.
 	PackJobLimit int
-	// RedundantEntry takes each creator into the organization through two nodes, so that a stalled entry or relay
-	// delays nothing. It is off because it doubles the bytes received; turn it on where bandwidth is cheaper than
-	// the tail of the latency. See journal/organization-tick.md.
-	RedundantEntry bool
+	// SingleEntry takes each creator into the organization through one node instead of two, which halves the bytes
+	// received. It is off because every stall of a relay then delays blocks, by 70 ms at the p99 on busy VMs; turn it on
+	// where bandwidth is dearer than that. See journal/hedged-subscriptions.md.
+	SingleEntry bool
 	// Stages may be nil.
 	Stages *stagetrace.Recorder
 	// Memory is the result of GetMemory of the process's previous replica.
@@ -136,7 +136,7 @@ func New(options Options) (*Replica, error) {
 		options:   options,
 		startedAt: options.Loop.Now(),
 		view:      options.Store.Committed().WithArchiveBudget(),
-		table:     routing.NewTable(options.Self, options.RedundantEntry),
+		table:     routing.NewTable(options.Self, !options.SingleEntry),
 	}
 	var err error
 	r.registry, err = membership.Open(membership.Options{

@@ -12,18 +12,21 @@ import (
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-func TestEachBlockEntersEachNodeOnceWithoutRepairs(t *testing.T) {
+func TestEachBlockArrivesOncePerEntryWithoutRepairs(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 10, 2)
-	m.runLoad(3*time.Second, listIndexes(10)...)
-	m.expectConvergence(200 * time.Millisecond)
-	if sum := m.sumCounters(); sum.ReceivedBlocks > sum.CommittedBlocks || sum.Repairs+sum.Fetches+sum.InvalidFrames > 0 {
-		t.Errorf("counters: %+v", sum)
-	}
-	const foreignBlockCount = 9 * 15 * 30
-	for member, byteCount := range m.outsideBytes {
-		if byteCount > 64*foreignBlockCount {
-			t.Errorf("%s received %d bytes per block from outside", member, byteCount/foreignBlockCount)
+	for entryCount := 1; entryCount <= 2; entryCount++ {
+		m := newMeshWithEntries(t, 10, 2, entryCount)
+		m.runLoad(3*time.Second, listIndexes(10)...)
+		m.expectConvergence(200 * time.Millisecond)
+		sum := m.sumCounters()
+		if sum.ReceivedBlocks > uint64(entryCount)*sum.CommittedBlocks || sum.Repairs+sum.Fetches+sum.InvalidFrames > 0 {
+			t.Errorf("counters with %d entries: %+v", entryCount, sum)
+		}
+		const foreignBlockCount = 9 * 15 * 30
+		for member, byteCount := range m.outsideBytes {
+			if byteCount > entryCount*64*foreignBlockCount {
+				t.Errorf("%s received %d bytes per block through %d entries", member, byteCount/foreignBlockCount, entryCount)
+			}
 		}
 	}
 }

@@ -79,7 +79,7 @@ func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
 func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
 	t.Parallel()
 	const organizationCount = 12
-	m := newMesh(t, organizationCount, 3)
+	m := newMeshWithEntries(t, organizationCount, 3, 1)
 	m.runLoad(2*time.Second, listIndexes(organizationCount)...)
 	paused, sibling := m.getNode(0, 1), m.getNode(0, 2)
 	paused.loop.SetPaused(true)
@@ -90,6 +90,19 @@ func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
 	}
 	paused.loop.SetPaused(false)
 	m.expectConvergence(300 * time.Millisecond)
+}
+
+func TestSecondEntryHidesAPausedNode(t *testing.T) {
+	t.Parallel()
+	const organizationCount = 12
+	m := newMesh(t, organizationCount, 3)
+	m.runLoad(2*time.Second, listIndexes(organizationCount)...)
+	m.getNode(0, 1).loop.SetPaused(true)
+	for organization := range organizationCount {
+		m.publish(organization, 1)
+	}
+	// That is the time of three hops, and less than a hedge would take.
+	m.expectExposed(110*time.Millisecond, []*node{m.getNode(0, 0), m.getNode(0, 2)}, m.listHeads()...)
 }
 
 func (m *mesh) listHeads() (heads []block.ID) {

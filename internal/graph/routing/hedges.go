@@ -95,7 +95,7 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		}
 	}
 	t.hedges.update(now)
-	if (hasHedges || t.hedges.hedgedShare > 0) && !t.isEntryRedundant {
+	if hasHedges || t.hedges.hedgedShare > 0 {
 		t.hedges.updateSubscriptions(t, now)
 	}
 }
@@ -111,22 +111,35 @@ func (b *hedgeBudget) updateSubscriptions(t *Table, now time.Time) {
 	recentCount, hedgedCount := 0, 0
 	t.recentCreators.retain(func(index int) bool {
 		creator := &t.creators[index]
-		switch parent, hedge := creator.parent, creator.secondParent; {
+		switch parent, hedge := creator.getHedgedParent(), creator.hedge; {
 		case parent == nil || !parent.isHedged():
-			t.setSecondParent(index, nil)
+			t.setExtraSource(index, &creator.hedge, nil)
 		case hedge != nil && hedge.frames.lateness == 0, b.spent >= failoverDelay:
 		case parent.frames.lateness > 0 && minDeliveryTime < parent.estimateRemainingWait():
 			if found := parent.findHedge(index); found != nil {
-				t.setSecondParent(index, found)
+				t.setExtraSource(index, &creator.hedge, found)
 				t.HedgeCount++
 			}
 		}
-		if recentCount++; creator.secondParent != nil {
+		if recentCount++; creator.hedge != nil {
 			hedgedCount++
 		}
-		return creator.secondParent != nil || now.Sub(creator.lastFreshAt).Abs() <= quietPeriod
+		return creator.hedge != nil || now.Sub(creator.lastFreshAt).Abs() <= quietPeriod
 	})
 	b.hedgedShare = float64(hedgedCount) / float64(max(recentCount, 1))
+}
+
+// getHedgedParent returns the source whose lateness starts a hedge. With two entries, each hedges its own peer only.
+func (c *creatorState) getHedgedParent() *Neighbor {
+	if c.secondParent == nil || c.secondParent == c.parent {
+		return c.parent
+	}
+	for _, source := range [...]*Neighbor{c.parent, c.secondParent} {
+		if source != nil && !source.isSibling {
+			return source
+		}
+	}
+	return nil
 }
 
 // estimateRemainingWait returns the milliseconds that a hedge of this late neighbor must beat. A stall is likely to

@@ -81,6 +81,22 @@ func TestLateSiblingIsHedgedOutside(t *testing.T) {
 	f.expectSubscriptions("entry", "peer")
 }
 
+func TestEachOfTwoEntriesHedgesOnlyItsOwnPeer(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addNeighbor("entry", network.Peer{Member: selfID, NodeIndex: 1}, 20)
+	f.addPeer("second entry", 0)
+	f.addPeer("third", 30)
+	f.deliver("entry", 10)
+	f.announceFrame("entry")
+	f.advance(150 * time.Millisecond)
+	f.expectSubscriptions("entry", "second entry")
+	f.receive("entry", &wire.Tick{})
+	f.announceFrame("second entry")
+	f.advance(150 * time.Millisecond)
+	f.expectSubscriptions("entry", "second entry", "third")
+}
+
 func TestRoutesLeaveALinkWhoseFramesAllArriveLate(t *testing.T) {
 	f := newFixture(t)
 	f.addPeer("parent", 0)

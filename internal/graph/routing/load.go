@@ -185,6 +185,15 @@ func (t *Table) updateActiveCreatorCount() {
 	t.load.activeCreatorCount, t.load.recentCreatorCount = max(count, t.load.activeCreatorCount-1), 0
 }
 
+// A node takes one copy of each range for some time after a backlog, whose end the subscriptions replay, and for long
+// after a congestion, since its line may carry only one.
+const singleEntryAfterBacklog, singleEntryAfterCongestion = 3 * time.Second, 10 * time.Minute
+
+func (l *load) canCarryTwoCopies(now time.Time) bool {
+	return !l.isLagging && now.Sub(l.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
+		now.Sub(l.congestedAt).Abs() >= singleEntryAfterCongestion
+}
+
 // maxSiblingFetchWait is how long after the last sign of a backlog a sibling's fetch keeps subscriptions suspended.
 // Its source can keep it open for ever.
 const maxSiblingFetchWait = 3 * time.Second

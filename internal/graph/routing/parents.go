@@ -43,6 +43,9 @@ func (t *Table) SelectParents(now time.Time) {
 	}
 	t.updateBacklog(now)
 	t.updateElectionPenalty(now)
+	if hasSecondEntry := t.isEntryRedundant && t.load.canCarryTwoCopies(now); hasSecondEntry != t.hasSecondEntry {
+		t.hasSecondEntry, t.areAllRoutesOutdated = hasSecondEntry, true
+	}
 	for index := range t.creators {
 		creator := &t.creators[index]
 		if t.areAllRoutesOutdated || creator.isRouteOutdated {
@@ -85,10 +88,12 @@ func (t *Table) selectParent(index int, now time.Time) {
 	case best != creator.tentative.neighbor:
 		t.startTentative(index, tentativeSubscription{neighbor: best})
 	}
-	if t.isEntryRedundant {
-		t.setSecondParent(index, second)
-	} else if hedge := creator.secondParent; hedge != nil && !hedge.canServeLive(index) {
-		t.setSecondParent(index, nil)
+	if !t.hasSecondEntry {
+		second = nil
+	}
+	t.setExtraSource(index, &creator.secondParent, second)
+	if creator.hedge != nil && !creator.hedge.canServeLive(index) {
+		t.setExtraSource(index, &creator.hedge, nil)
 	}
 }
 

@@ -264,6 +264,25 @@ func TestRedundantEntryTakesTheTwoNearestOfThreeEntries(t *testing.T) {
 	f.expectSubscriptions("sibling 1", "sibling 2")
 }
 
+func TestSecondEntryPausesAfterABacklogAndForLongerAfterACongestion(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addPeer("peer", 30)
+	f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, 59)
+	for _, test := range []struct {
+		cause *time.Time
+		pause time.Duration
+	}{{&f.load.backlogSeenAt, singleEntryAfterBacklog}, {&f.load.congestedAt, singleEntryAfterCongestion}} {
+		*test.cause = f.now
+		f.now = f.now.Add(test.pause - time.Millisecond)
+		f.SelectParents(f.now)
+		f.expectSubscriptions("sibling")
+		f.now = f.now.Add(time.Millisecond)
+		f.SelectParents(f.now)
+		f.expectSubscriptions("peer", "sibling")
+	}
+}
+
 func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
 	for ownDelay, extension := range map[time.Duration]time.Duration{
 		100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second,

@@ -65,7 +65,7 @@ func (t *Table) releaseSubscription(index int, neighbor *Neighbor) {
 }
 
 func (c *creatorState) isTakenFrom(neighbor *Neighbor) bool {
-	return neighbor == c.parent || neighbor == c.secondParent || neighbor == c.tentative.neighbor
+	return neighbor == c.parent || neighbor == c.secondParent || neighbor == c.hedge || neighbor == c.tentative.neighbor
 }
 
 // setParent replaces a creator's parent with a neighbor that is already subscribed to.
@@ -76,13 +76,13 @@ func (t *Table) setParent(index int, parent *Neighbor) {
 	t.releaseSubscription(index, previous)
 }
 
-func (t *Table) setSecondParent(index int, second *Neighbor) {
-	creator := &t.creators[index]
-	if second != nil && !creator.isTakenFrom(second) {
-		t.subscribe(index, second)
+// setExtraSource sets role, which is a creator's secondParent or hedge, and subscribes at source unless that is nil.
+func (t *Table) setExtraSource(index int, role **Neighbor, source *Neighbor) {
+	if source != nil && !t.creators[index].isTakenFrom(source) {
+		t.subscribe(index, source)
 	}
-	previous := creator.secondParent
-	creator.secondParent = second
+	previous := *role
+	*role = source
 	t.releaseSubscription(index, previous)
 }
 

@@ -46,9 +46,9 @@ type creatorState struct {
 	subscribers []*Neighbor
 
 	parent *Neighbor
-	// secondParent leads to the organization's second entry if entries are redundant, and is otherwise a hedge.
-	secondParent *Neighbor
-	tentative    tentativeSubscription
+	// secondParent leads to the organization's second entry, and hedge stands in for a parent whose frames are late.
+	secondParent, hedge *Neighbor
+	tentative           tentativeSubscription
 	// distance is over the parent, and entryDistance over this node's best link to another organization.
 	distance, entryDistance uint16
 	isRouteOutdated         bool
@@ -60,14 +60,15 @@ type creatorState struct {
 type Table struct {
 	self network.Peer
 	// isEntryRedundant elects two entries into the organization per creator instead of one.
-	isEntryRedundant     bool
-	creators             []creatorState
-	indexes              map[block.MemberID]int
-	neighbors            []*Neighbor
-	gaps                 []advertisedGap // in order of checkAt
-	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
-	areAllRoutesOutdated bool
-	hedges               hedgeBudget
+	// hasSecondEntry adds that the node can carry the second copy now.
+	isEntryRedundant, hasSecondEntry bool
+	creators                         []creatorState
+	indexes                          map[block.MemberID]int
+	neighbors                        []*Neighbor
+	gaps                             []advertisedGap // in order of checkAt
+	tentativeCreators                []int           // a superset of the creators whose tentative subscription has a deadline
+	areAllRoutesOutdated             bool
+	hedges                           hedgeBudget
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
 	// recentCreators is a superset of those that have a hedge, or have published within quietPeriod.
@@ -146,7 +147,8 @@ func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 	t.changedCreators.add(creator)
 	if t.creators[creator].committed >= limit {
 		t.endTentative(creator)
-		t.setSecondParent(creator, nil)
+		t.setExtraSource(creator, &t.creators[creator].secondParent, nil)
+		t.setExtraSource(creator, &t.creators[creator].hedge, nil)
 		t.setParent(creator, nil)
 	}
 	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the neighbor's last.
@@ -185,6 +187,9 @@ func (t *Table) RemoveNeighbor(neighbor *Neighbor, now time.Time) {
 		}
 		if creator.secondParent == neighbor {
 			creator.secondParent = nil
+		}
+		if creator.hedge == neighbor {
+			creator.hedge = nil
 		}
 		if creator.tentative.neighbor == neighbor {
 			creator.tentative = tentativeSubscription{}

@@ -12,10 +12,10 @@ import (
 func (n *Neighbor) TakesUnverified() bool { return n.isSibling && n.link.Version() >= protocol.V5 }
 
 // ForwardUnverified passes a range from the neighbor to the siblings that wait for it, if the neighbor is a parent of
-// its creator. It reports whether no subscriber is left that needs the range verified. If the range is then dropped,
-// the caller calls Retract.
+// its creator in another organization: two entries would pass a forgery back and forth. It reports whether no
+// subscriber is left that needs the range verified. If the range is then dropped, the caller calls Retract.
 func (n *Neighbor) ForwardUnverified(index int, signed *block.Range) (isComplete bool) {
-	if creator := &n.table.creators[index]; n != creator.parent && n != creator.secondParent {
+	if creator := &n.table.creators[index]; n.isSibling || n != creator.parent && n != creator.secondParent {
 		return false
 	}
 	return n.table.forward(index, signed, false)

@@ -61,8 +61,8 @@ type Mesh struct {
 	Degree int `toml:"degree"`
 	// FlushInterval is the period of link writes and fsync under load; 0 selects the default.
 	FlushInterval Duration `toml:"flush_interval,omitempty"`
-	// RedundantEntry lets several of the organization's nodes take the same creator from outside.
-	RedundantEntry bool `toml:"redundant_entry,omitempty"`
+	// RedundantEntry lets two of the organization's nodes take each creator from outside; nil means true.
+	RedundantEntry *bool `toml:"redundant_entry,omitempty"`
 	// Peers add to the derived peers, or override them.
 	Peers []Peer `toml:"peers,omitempty"`
 }

@@ -63,13 +63,13 @@ type Options struct {
 	ArchiveDirectory string
 	RunArchiveLookup func(lookup func()) (isDone bool)
 
-	ReplicaRandom  *rand.Rand
-	Verifier       block.Verifier
-	FlushInterval  time.Duration
-	GetCPULoad     func() float64
-	PackJobLimit   int
-	RedundantEntry bool
-	Stages         *stagetrace.Recorder
+	ReplicaRandom *rand.Rand
+	Verifier      block.Verifier
+	FlushInterval time.Duration
+	GetCPULoad    func() float64
+	PackJobLimit  int
+	SingleEntry   bool
+	Stages        *stagetrace.Recorder
 	// GraphMemory, like Process, is shared by the successive Cores of one process. It may be nil.
 	GraphMemory *quorum.Memory
 
@@ -181,7 +181,7 @@ func (c *Core) openReplica(options Options, logger *slog.Logger) (*replica.Repli
 		Store: c.Store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Stages: options.Stages, Logger: logger, FlushInterval: options.FlushInterval,
 		GetCPULoad:   options.GetCPULoad,
-		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
+		PackJobLimit: options.PackJobLimit, SingleEntry: options.SingleEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,
 		IsRestored: datadir.Marks{FS: options.FS, Path: options.Directory}.IsRestored(),
 	})

@@ -148,7 +148,7 @@ func (n *Node) Start() {
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		StagedBytes:     s.config.StagedBytes,
-		RedundantEntry:  s.config.RedundantEntry,
+		SingleEntry:     s.config.SingleEntry,
 		GetCPULoad:      n.getCPULoad,
 		UnknownPeerWait: unknownPeerWait,
 		OnFailure:       func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },

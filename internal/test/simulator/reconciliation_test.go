@@ -145,7 +145,16 @@ func TestRepeatedPartitionsLeaveTipsAndLatencyBounded(t *testing.T) {
 
 func TestEachBlockIsReceivedAboutOnce(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, Config{OrganizationCount: selectSize(21, 60), Degree: 20})
+	checkCopiesPerBlock(t, Config{OrganizationCount: selectSize(21, 60), Degree: 20, SingleEntry: true}, 0)
+}
+
+func TestSecondEntryAddsAtMostOneCopy(t *testing.T) {
+	t.Parallel()
+	checkCopiesPerBlock(t, Config{OrganizationCount: selectSize(10, 60), Degree: 20}, 1)
+}
+
+func checkCopiesPerBlock(t *testing.T, config Config, addedCount float64) {
+	s := startScenario(t, config)
 	stopLoad := s.StartLoad(Load{BatchesPerSecond: 3, MaxBatchSize: 10})
 	s.Clock.RunFor(2 * time.Second)
 	returning := s.Organizations[0]
@@ -161,8 +170,8 @@ func TestEachBlockIsReceivedAboutOnce(t *testing.T) {
 		ratio := float64(counters.ReceivedBlocks) / float64(counters.CommittedBlocks)
 		meanRatio, maxRatio = meanRatio+ratio/float64(len(s.nodes)), max(maxRatio, ratio)
 	}
-	expectAtMost(t, "mean copies per block", meanRatio, 1.2)
-	expectAtMost(t, "copies per block at the worst node", maxRatio, 2)
+	expectAtMost(t, "mean copies per block", meanRatio, 1.2+addedCount)
+	expectAtMost(t, "copies per block at the worst node", maxRatio, 2+addedCount)
 }
 
 func TestOneHonestPathIsEnough(t *testing.T) {

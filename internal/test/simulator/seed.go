@@ -113,7 +113,7 @@ func drawConfig(random *rand.Rand) Config {
 		MaxClockOffset:  selectOne(random, 0, time.Hour),
 		SegmentBytes:    selectOne[int64](random, 0, 2<<10, 16<<10),
 		CheckpointBytes: selectOne[int64](random, 0, 1<<10, 16<<10),
-		RedundantEntry:  random.IntN(5) == 0,
+		SingleEntry:     random.IntN(5) == 0,
 		ReplyLossRate:   selectOne(random, 0, 0.02),
 	}
 	// The honest organizations form a random connected graph, and at least half

@@ -56,7 +56,7 @@ type Config struct {
 	SegmentBytes    int64
 	CheckpointBytes int64
 	StagedBytes     int
-	RedundantEntry  bool
+	SingleEntry     bool
 	// SpareCPUPeriod, unless it is 0, is how long each node alternately has and lacks CPU time to spare.
 	SpareCPUPeriod time.Duration
 	// Sites has the site of each node index, in every organization.

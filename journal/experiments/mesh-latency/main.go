@@ -44,12 +44,12 @@ var (
 		100*time.Millisecond,
 		"longest stall; lengths are log-uniform from 10 ms",
 	)
-	tickInterval     = flag.Duration("tick", 20*time.Millisecond, "tick interval")
-	publishInterval  = flag.Duration("publish", 60*time.Millisecond, "publish interval")
-	duration         = flag.Duration("duration", 8*time.Second, "measured time")
-	warmUp           = flag.Duration("warm-up", 4*time.Second, "time under load before the measurement")
-	isEntryRedundant = flag.Bool("redundant", false, "mesh.redundant_entry")
-	profilePath      = flag.String("profile", "", "file for a CPU profile")
+	tickInterval    = flag.Duration("tick", 20*time.Millisecond, "tick interval")
+	publishInterval = flag.Duration("publish", 60*time.Millisecond, "publish interval")
+	duration        = flag.Duration("duration", 8*time.Second, "measured time")
+	warmUp          = flag.Duration("warm-up", 4*time.Second, "time under load before the measurement")
+	isEntrySingle   = flag.Bool("single", false, "one entry per organization instead of two")
+	profilePath     = flag.String("profile", "", "file for a CPU profile")
 )
 
 var (
@@ -166,7 +166,7 @@ func (m *mesh) startNode(peer network.Peer) {
 	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: m.members.ID}))
 	n.Replica = testnetwork.Must(replica.New(replica.Options{
 		Loop: n.loop, FS: fs, Directory: "membership", Store: store, Roster: m.members.Roster, Self: peer,
-		Verifier: acceptingVerifier{}, Random: m.NewRandom(), FlushInterval: *tickInterval, RedundantEntry: *isEntryRedundant,
+		Verifier: acceptingVerifier{}, Random: m.NewRandom(), FlushInterval: *tickInterval, SingleEntry: *isEntrySingle,
 		OnFailure: func(err error) { panic(err) },
 	}))
 	var heads block.Frontier
