@@ -95,6 +95,8 @@ a block. The leader then asks as before, at the price of a round trip, as it doe
 
 ## What remains
 
+[append-costs](append-costs.md) and [tentative-entries](tentative-entries.md) continue from here.
+
 - The runtime's monitor thread causes 45% of an append's switches: every `pwrite`, `stat` and API socket call wakes it. With 10 ms of timer slack they fell from 20 to 11.
 - The last `stat` is 1.6% of a node on VMs. It keeps a write to a [deleted log](bugs/110-deleted-own-log.md) from being acknowledged.
 - HTTP/2 takes 9% of a node there. Its write deadline and the stack of its new writer goroutine are a fifth of that.

@@ -9,7 +9,7 @@ import (
 
 // A follower commits the entry of its own request without the leader, which needs the acknowledgement only for its next
 // publication. So that acknowledgement waits for the follower's next packet, and the leader demands it if none has come
-// in time. That saves a third of such a round's packets. See journal/append-path.md.
+// in time. See journal/append-costs.md.
 
 // minDeferral is the time before a deadline in which a later proposal is likely to save the leader its demand.
 const minDeferral = 8 * time.Millisecond
