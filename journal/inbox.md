@@ -18,7 +18,7 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 | Guessable references | Refused | Protecting them needs a key that forgets one trade, which the standard library lacks |
 | The kind and reference in the terms | A prefix without a flag, so earlier verifiers still read the rule | A new version of the envelope |
 | The private key | The payload of an own record, so replication, backups and erasure apply | A file on each node |
-| The open entries | A bounded table with a snapshot. It is only a hint: a missing entry costs a second proposal | A watch without state: each list would search the log. A B-tree on disk: erasure would have to reach its free pages |
+| The open entries | A bounded table with a snapshot. A missing entry costs a second proposal | A watch without state: each list would search the log. A B-tree on disk: erasure would have to reach its free pages |
 | A proposal that overtakes a sibling's new key | The key's record has the heads from before it, and the search returns there | Holding the search until the key is read: it would stall without a quorum |
 | Renewing an unanswered proposal | By its own age | When the counterparty rotates: the timing would name the addressee |
 | An audit of one kind | A second set of parts in the request, so an earlier node opens less. `verify --require` then needs every other record's metadata | Filtering the blocks: a gap proves nothing |
@@ -34,13 +34,14 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 
 ## What is left
 
-- A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. So would
-  searching the new blocks first, since the table is only a hint.
+- A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. Serving
+  calls meanwhile is unsafe after a restore, when only the table leads to a lost approval.
 - That search starts with every member's key from the reference index, which reads the archive.
-- A UUID that consists of a random prefix and a counter passes as random.
+- A hash of a guessable number passes as a random UUID. So does the first reference of a counter at each node.
 - An older backup or disk has the erased key. With a known reference, it tests guesses of the terms.
 - A counterparty can take an approval and never close. Nothing expires yet.
 - `SettleTrades` answers at once, so the timing of a quiet pair's blocks suggests who trades with whom.
-- A restore from a backup without the inbox key cannot read the lost approvals, so a dishonest duplicate could get a second one.
-- A call examines a trade's last 8 proposals and 256 decisions. A node keeps 32 keys of a member, and derives 2 pairs per second for it.
+- An approval that a restore has lost stays unknown if the backup lacks the inbox key, or if the proposer has displaced its entry
+  with a flood of proposals or keys. A dishonest duplicate then gets a second approval.
+- A call examines a trade's last 8 proposals, or 256 after a restore, and 256 decisions. A node keeps 32 keys of a member, and derives 2 pairs per second for it.
 - `--kind` trusts the labels. A verdict on a decision that is no trade has the kind that its caller gave it.

@@ -36,11 +36,25 @@ type fakeChain struct {
 	chain   *testnetwork.Chain
 	records []sequencer.Content
 	keys    map[string]uint64
+	lost    []block.ID
 }
 
 func (c *fakeChain) Status() sequencer.Status { return sequencer.Status{Role: sequencer.RoleFollower} }
 
-func (c *fakeChain) ListLostAround(context.Context, uint64) ([]block.ID, error) { return nil, nil }
+func (c *fakeChain) ListLostAround(context.Context, uint64) ([]block.ID, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lost, nil
+}
+
+// loseLastRecord stands for a restore from a backup that lacks only that record.
+func (c *fakeChain) loseLastRecord() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := c.chain.Head()
+	c.records[last.Sequence-1], c.lost = sequencer.Content{ID: last, State: sequencer.ContentLost}, []block.ID{last}
+	maps.DeleteFunc(c.keys, func(_ string, sequence uint64) bool { return sequence == last.Sequence })
+}
 
 func (c *fakeChain) Append(_ context.Context, request sequencer.AppendRequest) sequencer.AppendResult {
 	c.mutex.Lock()

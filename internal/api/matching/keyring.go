@@ -56,6 +56,11 @@ func (k *ownKeys) hasPublishedKey() bool {
 	return len(k.live) > 0 && k.getNewest().record.Sequence >= max(k.lastKeySequence, k.lastLostSequence)
 }
 
+// hasLostUnderLiveKey reports whether a restore may have lost a proposal or a verdict that a live key finds.
+func (k *ownKeys) hasLostUnderLiveKey() bool {
+	return len(k.live) > 0 && k.lastLostSequence >= k.live[0].record.Sequence
+}
+
 // isRotationDue also holds for a key from the far future, which a wrong clock has dated.
 func (k *ownKeys) isRotationDue(now time.Time, interval time.Duration) bool {
 	return !k.hasPublishedKey() || now.Sub(k.getNewest().recordedAt).Abs() >= interval

@@ -43,7 +43,7 @@ func (s *Service) listLostProposals(
 	label inbox.LabelHash,
 ) ([]candidate, error) {
 	keys, lost := s.keyring.getKeys(), &s.lost
-	if len(keys.live) == 0 || keys.lastLostSequence < keys.live[0].record.Sequence {
+	if !keys.hasLostUnderLiveKey() {
 		return nil, nil
 	}
 	lost.mutex.Lock()

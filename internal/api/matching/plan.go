@@ -23,6 +23,8 @@ const (
 	// maxCandidateCount bounds the proposals of one trade that a call examines. An honest member's last one is its only
 	// one that is not cancelled.
 	maxCandidateCount = 8
+	// maxRestoredCandidateCount replaces it after a restore, when any of them can have a lost approval.
+	maxRestoredCandidateCount = 256
 )
 
 // TradeState is how far a trade has come. The values are those of lacev1.TradeState.
@@ -188,16 +190,31 @@ func (p *planner) setProposedState(match *candidate) {
 	}
 }
 
+// listEntries returns the counterparty's proposals of the trade that a call must examine.
+func (p *planner) listEntries() ([]*Entry, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	entries := p.follower.table.byTrade[p.id]
+	if !p.keyring.getKeys().hasLostUnderLiveKey() {
+		entries = entries[max(len(entries)-maxCandidateCount, 0):]
+	} else if len(entries) > maxRestoredCandidateCount {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition,
+			"the counterparty has proposed trade %s %d times, and a restore may have lost the approval of one",
+			p.trade.Reference, len(entries))
+	}
+	return slices.Clone(entries), nil
+}
+
 // findCandidates returns the counterparty's open proposal of the trade with equal terms, and sets Mismatch to any with
 // others. lost is a proposal that this member has made or approved, in a record that a restore has lost.
 func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, err error) {
 	if err := p.catchUp(ctx); err != nil {
 		return nil, nil, err
 	}
-	p.mutex.Lock()
-	entries := p.follower.table.byTrade[p.id]
-	entries = slices.Clone(entries[max(len(entries)-maxCandidateCount, 0):])
-	p.mutex.Unlock()
+	entries, err := p.listEntries()
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, entry := range entries {
 		next := &candidate{entry, p.findPair(entry)}
 		if next.key == nil || isBound(p.bindings, entry.ID) {
@@ -256,13 +273,19 @@ func (p *planner) planUnbound(ctx context.Context) error {
 		return nil
 	case p.options.Replica.IsBarred(p.id.Counterparty):
 		return connect.Errorf(connect.CodeFailedPrecondition, "counterparty %s is convicted or revoked", p.id.Counterparty)
-	case match != nil:
-		p.Disclosure, p.Verdict = match.open(p.trade), block.VerdictApprove
-		p.State, p.Decision, p.Mismatch = TradeApproved, match.ID, block.ID{}
-		return nil
-	default:
+	}
+	// The nodes differ in what they remember, so none may refuse a trade that another has started.
+	if len(p.bindings) == 0 {
+		if err := p.recent.admit(p.trade.Reference); err != nil {
+			return err
+		}
+	}
+	if match == nil {
 		return p.planProposal()
 	}
+	p.Disclosure, p.Verdict = match.open(p.trade), block.VerdictApprove
+	p.State, p.Decision, p.Mismatch = TradeApproved, match.ID, block.ID{}
+	return nil
 }
 
 func (p *planner) planProposal() error {

@@ -151,3 +151,45 @@ func TestRejectionCountsBeforeItIsPublished(t *testing.T) {
 		t.Errorf("the trade has state %d in %s, expected an own proposal", step.State, step.Decision)
 	}
 }
+
+func TestReferenceThatCountsFromAnEarlierOneStartsNoTrade(t *testing.T) {
+	f := startFixture(t, 3)
+	first := newTrade("terms")
+	id := f.submit(f.peers[0], first).Decision
+	for _, index := range []int{0, len(first.Reference) - 1} {
+		next := *first
+		next.Reference[index]++
+		if _, err := f.PlanStep(t.Context(), f.peers[0].id, &next); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("a reference that differs only in byte %d returns %v, expected invalid_argument", index, err)
+		}
+	}
+	f.expectStep(f.peers[0], first, TradeProposed, id)
+	// The next leg of a payment has the same reference.
+	if step := f.submit(f.peers[1], first); step.State != TradeProposed {
+		t.Errorf("the trade with another counterparty has state %d, expected a proposal", step.State)
+	}
+}
+
+func TestDuplicatesHideNoApprovalThatARestoreHasLost(t *testing.T) {
+	f := startFixture(t, 2)
+	proposer, trade := f.peers[0], newTrade("terms")
+	proposal := f.proposeAs(proposer, trade)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeApproved, proposal.Block)
+	proposer.answer(proposal, block.VerdictCommit)
+	f.own.loseLastRecord()
+	must(f.keyring.refresh(t.Context()))
+	for range maxRestoredCandidateCount - 1 {
+		f.proposeAs(proposer, trade)
+	}
+	f.receiveAll()
+	step := retry(f, func() (*Step, error) { return f.PlanStep(t.Context(), proposer.id, trade) })
+	if step.Verdict != 0 || step.Disclosure == nil || step.Disclosure.Block != proposal.Block {
+		t.Errorf("the step is %+v, expected the import of %s", step, proposal.Block)
+	}
+	f.proposeAs(proposer, trade)
+	f.receiveAll()
+	if _, err := f.PlanStep(t.Context(), proposer.id, trade); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("a trade with too many proposals returns %v, expected failed_precondition", err)
+	}
+}

@@ -2,13 +2,15 @@
 // tells what a trade needs next.
 //
 // Only the own chain decides whether the member may propose or approve a trade. The table of open proposals is derived from
-// the graph, and an entry that it lacks costs a second proposal, never a second commit. See journal/inbox.md.
+// the graph. An entry that it lacks costs a second proposal, and no second commit unless a restore has also lost its
+// approval. See journal/inbox.md.
 package matching
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -93,6 +95,7 @@ type Service struct {
 	options Options
 	keyring *keyring
 	lost    lostProposals
+	recent  recentReferences
 
 	// seedLock serializes the calls of seedFollower.
 	seedLock *semaphore.Weighted
@@ -114,7 +117,7 @@ type Service struct {
 // Start returns a Service that follows the graph, and rotates the keys, until Close.
 func Start(options Options) *Service {
 	s := &Service{options: options, seedLock: semaphore.NewWeighted(1)}
-	s.keyring, s.follower.options = newKeyring(&s.options), &s.options
+	s.keyring, s.follower.options, s.recent.seed = newKeyring(&s.options), &s.options, maphash.MakeSeed()
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.followGraph(ctx) })
