@@ -148,20 +148,30 @@ func TestWorkOfAnErasureIsIndependentOfOtherMembers(t *testing.T) {
 	}
 }
 
-// Every search of all members follows a call of AwaitVerdicts.
-func TestOnlyRecordsThatAnyMemberMayStillAnswerAreSearched(t *testing.T) {
+func TestErasureLooksUpOtherMembersOnlyWhileAnyOfThemMayAnswer(t *testing.T) {
 	for _, memberCount := range []int{10, 100} {
 		n := newWorld(t, memberCount).startNode()
+		for _, chain := range n.chains[1:] {
+			for range memberCount {
+				chain.AppendHeader(block.Header{Tags: drawDecoyTag()})
+			}
+		}
+		n.stopTracker()
 		ids, disclosed := n.appendUntagged(1)
-		searchCount := 0
-		countSearch := func() error { searchCount++; return nil }
-		must(t, n.checkErasable(t.Context(), ids, countSearch))
+		expectKeyCount := func(state string, expected int) {
+			n.receive(n.chains...)
+			n.finder.keyCount.Store(0)
+			must(t, n.checkErasable(t.Context(), ids, func() error { return nil }))
+			if count := int(n.finder.keyCount.Load()); count != expected {
+				t.Errorf("among %d members, a disclosed record that is %s takes %d keys, expected %d",
+					memberCount, state, count, expected)
+			}
+		}
+		const closingKeyCount = 3
+		expectKeyCount("open", closingKeyCount+2*(memberCount-1))
 		answer(n.chains[1], disclosed, block.VerdictApprove)
 		testnetwork.Must(n.decideOn(disclosed, block.VerdictCancel))
-		n.receive(n.chains...)
-		if must(t, n.checkErasable(t.Context(), ids, countSearch)); searchCount != 1 {
-			t.Errorf("among %d members, the checks take %d searches, expected 1 before the closing", memberCount, searchCount)
-		}
+		expectKeyCount("closed", closingKeyCount)
 	}
 }
 

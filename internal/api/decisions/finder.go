@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -55,9 +56,16 @@ type finder struct {
 	index  *refindex.Index
 	floors floors
 	loader sourceLoader
+	// keyCount is the number of keys looked up so far, by which tests bound the work of a call.
+	keyCount atomic.Int64
 
 	mutex        sync.Mutex
 	recent, aged map[searchKey]search
+}
+
+func (f *finder) findTags(ctx context.Context, keys []refindex.Key, since refindex.Position) (refindex.TagPage, error) {
+	f.keyCount.Add(int64(len(keys)))
+	return f.index.FindTags(ctx, keys, since)
 }
 
 func (f *finder) loadSearch(key searchKey) search {
@@ -141,7 +149,7 @@ func (f *finder) continueSearches(
 			keys = append(keys, result.keys...)
 		}
 		var err error
-		if page, err = f.index.FindTags(ctx, keys, page.End); err != nil {
+		if page, err = f.findTags(ctx, keys, page.End); err != nil {
 			return err
 		}
 		for _, source := range page.Sources {

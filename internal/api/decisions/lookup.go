@@ -70,7 +70,7 @@ func (f *finder) runQuery(
 	// An honest member has at most one block for all of its keys.
 	remainingCount := len(q.keys)
 	for page := (refindex.TagPage{End: start, HasMore: true}); page.HasMore && len(q.keys) > 0; {
-		if page, err = f.index.FindTags(ctx, q.keys, page.End); err != nil {
+		if page, err = f.findTags(ctx, q.keys, page.End); err != nil {
 			return err
 		}
 		if remainingCount -= len(page.Sources); remainingCount < 0 {
