@@ -140,7 +140,7 @@ func buildTopology(networkID block.Hash, members []*Member, regions map[block.Me
 		}
 		return cmp.Or(x.a.id.Compare(y.a.id), x.b.id.Compare(y.b.id))
 	})
-	linkWithinRegions(edges, degree/peersPerRegionalPeer, maxLoad)
+	edges = linkWithinRegions(edges, degree/peersPerRegionalPeer, maxLoad)
 	// The second pass gives up the balance between nodes to reach the degree.
 	for _, isBalanceRequired := range []bool{true, false} {
 		for _, e := range edges {
@@ -184,7 +184,8 @@ func collectPeers(vertices []*vertex) topology {
 }
 
 // fillDeficits serves the few vertices that the greedy pass leaves below the
-// degree because they are already linked with each other. edges excludes the ring.
+// degree because they are already linked with each other. edges excludes the ring
+// and the regional links.
 func fillDeficits(vertices []*vertex, edges []edge, degree, maxLoad int) {
 	var slots []*vertex
 	for _, v := range vertices {

@@ -83,8 +83,9 @@ func (r *Roster) completeRegionAssignment(assignment *RegionAssignment) {
 	*assignment = RegionAssignment{r.regions.Serial + 1, regions}
 }
 
-// linkWithinRegions gives each vertex up to limit peers of its own region, beside those of the ring.
-func linkWithinRegions(edges []edge, limit, maxLoad int) {
+// linkWithinRegions gives each vertex up to limit peers of its own region, beside those of the ring. It returns the
+// other edges, in their order.
+func linkWithinRegions(edges []edge, limit, maxLoad int) []edge {
 	linkCounts := map[*vertex]int{}
 	for _, e := range edges {
 		if e.a.region != "" && e.a.region == e.b.region && max(linkCounts[e.a], linkCounts[e.b]) < limit {
@@ -93,4 +94,8 @@ func linkWithinRegions(edges []edge, limit, maxLoad int) {
 			linkCounts[e.b]++
 		}
 	}
+	if len(linkCounts) == 0 {
+		return edges
+	}
+	return slices.DeleteFunc(edges, edge.isLinked)
 }

@@ -85,6 +85,17 @@ func TestRegionsKeepTheDegreeOfASmallMesh(t *testing.T) {
 	}
 }
 
+func TestTwoMembersOfARegionAreAlwaysPeers(t *testing.T) {
+	for seed := range uint64(50) {
+		mesh := newMixedMesh(seed, 6, 0)
+		first, second := mesh.Members[0].ID, mesh.Members[1].ID
+		peers := must(mesh.AssignRegions(map[block.MemberID]string{first: "east", second: "east"})).SelectPeers(first, 3)
+		if !slices.ContainsFunc(peers, func(peer roster.Peer) bool { return peer.Member == second }) {
+			t.Errorf("with the seed %d, the peers of %s are %v, expected %s among them", seed, first, peers, second)
+		}
+	}
+}
+
 func TestCompetingRegionAssignmentsResolveAlikeInAnyOrder(t *testing.T) {
 	network := testnetwork.New(1, 3)
 	first, second := network.Members[0].ID, network.Members[1].ID
