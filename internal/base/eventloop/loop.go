@@ -32,6 +32,7 @@ type Trigger struct {
 	interval  atomic.Int64
 	scheduled atomic.Bool
 	lastRun   atomic.Pointer[time.Time]
+	notBefore atomic.Pointer[time.Time]
 	// dueAt belongs to the caller of Fire that sets scheduled, and then to the loop, as lateness does.
 	dueAt    time.Time
 	lateness time.Duration
@@ -56,22 +57,26 @@ func (t *Trigger) Fire() {
 		return
 	}
 	t.dueAt = t.loop.Now()
-	if lastRun := t.lastRun.Load(); lastRun != nil {
-		if delay := time.Duration(t.interval.Load()) - t.dueAt.Sub(*lastRun); delay > 0 {
-			t.dueAt = t.dueAt.Add(delay)
-			t.loop.PostAfter(delay, t.run)
-			return
-		}
+	if delay := t.GetEarliestRun().Sub(t.dueAt); delay > 0 {
+		t.dueAt = t.dueAt.Add(delay)
+		t.loop.PostAfter(delay, t.run)
+		return
 	}
 	t.loop.Post(t.run)
 }
 
-// GetEarliestRun returns the end of the current interval, or the zero time before the first run.
-func (t *Trigger) GetEarliestRun() time.Time {
+// Postpone keeps the runs that are not yet scheduled from starting before at.
+func (t *Trigger) Postpone(at time.Time) { t.notBefore.Store(&at) }
+
+// GetEarliestRun returns the end of the current interval or postponement, or the zero time if there was neither.
+func (t *Trigger) GetEarliestRun() (at time.Time) {
 	if lastRun := t.lastRun.Load(); lastRun != nil {
-		return lastRun.Add(time.Duration(t.interval.Load()))
+		at = lastRun.Add(time.Duration(t.interval.Load()))
 	}
-	return time.Time{}
+	if notBefore := t.notBefore.Load(); notBefore != nil && notBefore.After(at) {
+		return *notBefore
+	}
+	return at
 }
 
 // GetLateness returns how long after it was due the last run started. Call it on the loop.

@@ -39,9 +39,9 @@ type pacing struct {
 
 	// processingDelay is the mean time from when a tick is due until it ends, without its wait for the siblings.
 	// The mean is weighted by time, so a stall counts for all the ranges that it delays.
-	processingDelay atomic.Int64
-	publishInterval atomic.Int64
-	isCatchingUp    atomic.Bool
+	processingDelay              atomic.Int64
+	publishInterval, publishHold atomic.Int64
+	isCatchingUp                 atomic.Bool
 }
 
 // GetProcessingDelay is the node's measure of load: how long it has recently taken to handle a range, beyond the wait
@@ -56,6 +56,9 @@ func (r *Replica) GetPublishInterval() time.Duration {
 	return time.Duration(r.pacing.publishInterval.Load())
 }
 
+// GetPublishHold returns how long a creator waits with a block for further ones. It is less than the publish interval.
+func (r *Replica) GetPublishHold() time.Duration { return time.Duration(r.pacing.publishHold.Load()) }
+
 func (p *pacing) initialize(options *Options, now time.Time) {
 	p.baseInterval = options.FlushInterval
 	p.speed = speedControl{
@@ -65,24 +68,28 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 		p.speed.getCPULoad = func() float64 { return 1 }
 	}
 	p.followNeighbors(nil)
-	p.setActiveCreators(0)
+	p.setPublishInterval(0, false)
 }
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
 	p.speed.update(p.getDelay(), p.isCatchingUp.Load() || table.HasQueues(now), now)
 	p.followNeighbors(links)
-	p.setActiveCreators(table.CountActiveCreators())
+	p.setPublishInterval(findAffordableInterval(table, p.meshPace.RangeRate))
 }
 
-func (p *pacing) setActiveCreators(count int) {
-	affordable := time.Duration(count) * time.Second / time.Duration(p.meshPace.RangeRate)
+func (p *pacing) setPublishInterval(affordable time.Duration, needsHold bool) {
 	minTickCount := int64(minTicksPerPublication)
 	if 2*p.tickInterval <= p.baseInterval {
 		minTickCount-- // Such an organization has the CPU time.
 	}
 	tickCount := max(int64((affordable+p.tickInterval-1)/p.tickInterval), minTickCount)
-	p.publishInterval.Store(tickCount * int64(p.tickInterval))
+	interval, hold := tickCount*int64(p.tickInterval), int64(0)
+	if needsHold && tickCount > minTickCount {
+		hold = int64(holdShare * float64(interval))
+	}
+	p.publishInterval.Store(interval)
+	p.publishHold.Store(hold)
 }
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }

@@ -64,18 +64,6 @@ func TestRangesThatNeverCloseStopSpreading(t *testing.T) {
 	}
 }
 
-func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
-	for creatorCount, expected := range map[int]int64{0: 60, 30: 60, 225: 60, 226: 80, 300: 80, 1000: 280} {
-		var state pacing
-		state.initialize(&Options{FlushInterval: DefaultFlushInterval}, time.Time{})
-		state.setActiveCreators(creatorCount)
-		actual := time.Duration(state.publishInterval.Load())
-		if actual != time.Duration(expected)*time.Millisecond {
-			t.Errorf("%d active members publish every %v, expected %d ms", creatorCount, actual, expected)
-		}
-	}
-}
-
 func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
 	t.Parallel()
 	const organizationCount = 12

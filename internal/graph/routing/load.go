@@ -37,6 +37,7 @@ type load struct {
 	rateSamples        [rateSampleCount]float64 // newest first
 	activeCreatorCount int
 	recentCreatorCount int // of those with a live commit since measuredAt
+	creatorRates       creatorRates
 	unreadAt           time.Time
 
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
@@ -159,6 +160,7 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 		neighbor.advertisedTotal = total
 	}
 	slices.Sort(increases)
+	t.load.creatorRates = creatorRates{period: max(elapsed, loadInterval)}
 	t.updateActiveCreatorCount()
 	samples := t.load.rateSamples[:]
 	copy(samples[1:], samples)
@@ -179,6 +181,7 @@ func (t *Table) updateActiveCreatorCount() {
 		// The first measurement finds the whole history.
 		if creator.committed > creator.measuredSequence && !t.load.measuredAt.IsZero() {
 			count++
+			t.load.creatorRates.addCreator(creator.committed - creator.measuredSequence)
 		}
 		creator.measuredSequence, creator.inflowCount = creator.committed, 0
 	}

@@ -83,6 +83,7 @@ type node struct {
 	store   *blockstore.Store
 	// fetchedCount of cluster.published are in store.
 	fetchedCount      int
+	publishHold       time.Duration
 	isRunning         bool
 	isGateClosed      bool
 	isGraphBlocked    bool
@@ -295,6 +296,7 @@ func (n *node) SetLinkVerifier(func(uint64, block.ID)) {}
 func (n *node) ConfirmLinks(uint64)                    {}
 func (n *node) SetLinksHeld(bool)                      {}
 func (n *node) IsCatchingUp() bool                     { return false }
+func (n *node) GetPublishHold() time.Duration          { return n.publishHold }
 func (n *node) GetPublishInterval() time.Duration      { return 100 * time.Millisecond }
 func (n *node) GetProcessingDelay() time.Duration      { return n.processingDelay }
 

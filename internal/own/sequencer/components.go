@@ -63,7 +63,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.proposer.admitProposal = s.space.admitProposal
 	s.proposer.maySign = s.confirmer.MayExtendChain
 	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
-	s.proposer.getPublicationTime = s.publisher.trigger.GetEarliestRun
+	s.proposer.getPublicationTime = s.publisher.planPublication
 	s.proposer.hasSigningKey = keys.hasNextSigner
 	s.rotator.checkUnsignedBlocks = s.publisher.checkUnsignedBlocks
 	s.proposer.completeProposal = s.tips.completeFirstBlock

@@ -106,6 +106,7 @@ func (f *fixture) ResumeRecovery()                                       {}
 func (f *fixture) SetExcludedSiblings(uint32, [network.NodeCount]uint64) {}
 func (f *fixture) StartPartnerBarrier(int) func() bool                   { return nil }
 func (f *fixture) IsBarred(block.MemberID) bool                          { return false }
+func (f *fixture) GetPublishHold() time.Duration                         { return 0 }
 func (f *fixture) GetPublishInterval() time.Duration                     { return 100 * time.Millisecond }
 func (f *fixture) Publish(signed block.Range)                            { f.published = append(f.published, signed) }
 func (f *fixture) SetRecoveredOwnSequence(uint64)                        {}

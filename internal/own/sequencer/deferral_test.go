@@ -32,6 +32,27 @@ func TestDeferredAcknowledgementDelaysNoPublication(t *testing.T) {
 	}
 }
 
+func TestHoldCountsFromTheFirstBlocksProposal(t *testing.T) {
+	const hold = 75 * time.Millisecond
+	c := newCluster(t, 1)
+	c.startSites()
+	leader, follower, _ := c.getRoles()
+	leader.publishHold = hold
+	for _, origin := range []*node{leader, follower} {
+		c.clock.RunFor(time.Second)
+		start := c.clock.Elapsed()
+		first := origin.tryAppend(c.newRequest()).ID
+		c.clock.RunFor(hold / 3)
+		second := origin.tryAppend(c.newRequest()).ID
+		c.getPublishedHeader(first.Sequence)
+		publishedAt := c.publishedAt
+		c.getPublishedHeader(second.Sequence)
+		if elapsed := publishedAt - start; elapsed < hold || elapsed > hold+siteRoundTrip || c.publishedAt != publishedAt {
+			t.Errorf("the blocks are published after %v and %v, expected %v for both", elapsed, c.publishedAt-start, hold)
+		}
+	}
+}
+
 func TestReadAtAnotherNodeSeesABlockWithADeferredAcknowledgement(t *testing.T) {
 	for readerOffset := range 2 {
 		c := newCluster(t, 1)

@@ -54,6 +54,8 @@ type publisher struct {
 	trigger   *eventloop.Trigger
 	phase     publicationPhase
 	isSigning bool
+	// hasWaitingBlocks means that a block was proposed or agreed since the last publication.
+	hasWaitingBlocks bool
 	// agreedSequence is the last block that may be signed.
 	agreedSequence uint64
 	// publishedSequence is the last block that this leader has handed over.
@@ -85,9 +87,19 @@ func (p *publisher) reset() {
 	p.stalledTicks = 0
 }
 
+// planPublication returns when a block that is proposed or agreed now can be published.
+func (p *publisher) planPublication() time.Time {
+	if hold := p.graph.GetPublishHold(); !p.hasWaitingBlocks && hold > 0 && p.publishInterval == 0 {
+		p.trigger.Postpone(p.executor.Now().Add(hold))
+	}
+	p.hasWaitingBlocks = true
+	return p.trigger.GetEarliestRun()
+}
+
 func (p *publisher) schedule() {
 	if p.mayPublish() && p.agreedSequence > max(p.publishedSequence, p.storeSequence) {
 		p.trigger.SetInterval(cmp.Or(p.publishInterval, p.phase.getSpacing(p.graph.GetPublishInterval())))
+		p.planPublication()
 		p.stages.Begin(stagetrace.AppendPublication)
 		p.trigger.Fire()
 	} else if !p.isSigning {
@@ -109,7 +121,7 @@ func (p *publisher) publishBlocks() error {
 	if err != nil || len(ranges) == 0 || !p.mayPublish() {
 		return err
 	}
-	p.isSigning = true
+	p.isSigning, p.hasWaitingBlocks = true, false
 	p.phase.recordPublication(p.graph.GetPublishInterval(), p.executor.Now())
 	p.publishedSequence = ranges[len(ranges)-1].Last()
 	isBacklogged := p.publishedSequence < p.agreedSequence

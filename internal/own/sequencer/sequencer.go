@@ -64,6 +64,8 @@ type Graph interface {
 	GetReferenceLimit(member block.MemberID) quota.ReferenceLimit
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
+	// GetPublishHold returns how long a block waits for further ones.
+	GetPublishHold() time.Duration
 	AskPeers(ids []block.ID, handleAnswer quorum.HolderAnswerHandler)
 	Publish(signed block.Range)
 	FetchTargets(own []block.Range)

@@ -66,12 +66,14 @@ func newCreator(s *Simulation, organization int) *creator {
 // tipInterval is the least time between two blocks with tips, as at a real leader.
 const tipInterval = 100 * time.Millisecond
 
-// run publishes once per interval, in a phase of its own, until the workload or ctx ends.
+// run publishes as a real leader does, in a phase of its own, until the workload or ctx ends.
 func (c *creator) run(ctx context.Context) {
 	t := c.simulation.trial
 	var schedules []*schedule
+	hasDecisions := false
 	for index := range t.Workload.Streams {
-		if stream := &t.Workload.Streams[index]; stream.Operation == workload.Append {
+		stream := &t.Workload.Streams[index]
+		if hasDecisions = hasDecisions || stream.Operation == workload.Decide; stream.Operation == workload.Append {
 			next, stop := iter.Pull(t.Workload.GenerateArrivals(index, c.organization))
 			defer stop()
 			schedules = append(schedules, newSchedule(stream, next))
@@ -85,7 +87,12 @@ func (c *creator) run(ctx context.Context) {
 		if spreadInterval = min(spreadInterval, interval); interval > spreadInterval+spreadInterval/4 {
 			spreadInterval, interval = interval, 1+time.Duration(c.random.Int64N(int64(interval)))
 		}
-		if at += interval; !t.Clock.SleepUntil(ctx, at) {
+		at += interval
+		// A decision's block is not known in advance.
+		if first, isFound := findFirstArrival(schedules); isFound && !hasDecisions {
+			at = max(at, first+c.simulation.getPublishHold())
+		}
+		if !t.Clock.SleepUntil(ctx, at) {
 			return
 		}
 		appends = c.appendDueDecisions(appends[:0], at)
@@ -211,6 +218,15 @@ func newSchedule(stream *workload.Stream, next func() (workload.Arrival, bool)) 
 	s := &schedule{stream: stream, next: next}
 	s.arrival, s.hasArrival = next()
 	return s
+}
+
+func findFirstArrival(schedules []*schedule) (first time.Duration, isFound bool) {
+	for _, each := range schedules {
+		if each.hasArrival && (!isFound || each.arrival.Time < first) {
+			first, isFound = each.arrival.Time, true
+		}
+	}
+	return first, isFound
 }
 
 func (s *schedule) appendDue(appends []scheduledAppend, until time.Duration) []scheduledAppend {

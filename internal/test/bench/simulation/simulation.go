@@ -120,6 +120,13 @@ func (s *Simulation) getPublishInterval() time.Duration {
 	return cmp.Or(s.options.PublishInterval, s.hub.GetPublishInterval())
 }
 
+func (s *Simulation) getPublishHold() time.Duration {
+	if s.options.PublishInterval > 0 {
+		return 0
+	}
+	return s.hub.GetPublishHold()
+}
+
 // startNode starts the transport of a simulated node that has real peers.
 func (s *Simulation) startNode(id workload.NodeID) {
 	t := s.trial
