@@ -13,7 +13,7 @@ func TestPublishIntervalFollowsTheActiveMembersAndTheirRates(t *testing.T) {
 	for _, test := range []struct {
 		creatorCount, blocksPerSecond int
 		isPartitioned                 bool
-		intervalMs, holdMs            time.Duration
+		intervalMS, holdMS            int64
 	}{
 		{0, 0, false, 60, 0}, {30, 1000, false, 60, 0}, {225, 1000, false, 60, 0}, {226, 1000, false, 80, 0},
 		{300, 150, false, 80, 0}, {300, 5, false, 60, 0}, {1000, 1000, false, 280, 0},
@@ -35,7 +35,7 @@ func TestPublishIntervalFollowsTheActiveMembersAndTheirRates(t *testing.T) {
 		state.initialize(&Options{FlushInterval: DefaultFlushInterval}, now)
 		state.update(nil, table, now)
 		interval, hold := time.Duration(state.publishInterval.Load()), time.Duration(state.publishHold.Load())
-		if interval != test.intervalMs*time.Millisecond || hold != test.holdMs*time.Millisecond {
+		if interval.Milliseconds() != test.intervalMS || hold.Milliseconds() != test.holdMS {
 			t.Errorf("%+v: the interval is %v and the hold %v", test, interval, hold)
 		}
 	}
