@@ -13,13 +13,17 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
 var (
 	maxStarts   = flag.Int("starts", 2, "process starts per run, at most 7")
 	walkCount   = flag.Int("walks", 0, "take this many random walks in place of the exhaustive search")
+	tableBits   = flag.Int("table-bits", 0, "search on all cores with a table of 2^N hashes")
 	onlyVariant = flag.String("variant", "", "search only this variant")
 )
 
@@ -118,7 +122,18 @@ func (m *search) startProcess(s state, x int) {
 	for y, other := range s.processes {
 		mayDamage = mayDamage && (!other.isDamaged || getNode(y) == getNode(x))
 	}
+	// So does a starting process that lacks a commit of the other process of its node, which it may yet replace.
+	for _, pair := range [][2]process{{s.processes[0], s.processes[clone]}, {s.processes[clone], s.processes[0]}} {
+		isOutdated := pair[0].status == starting && !pair[0].hasLatest && pair[1].hasLatest
+		mayDamage = mayDamage && (!isOutdated || getNode(x) == 0 || m.variant == "a disk fails while two processes start")
+	}
 	isFirstClone := x == clone && !s.hasClone
+	// A process that has started from its partner alone is forgotten with that partner's disk, and could outrank its replacement.
+	original := s.processes[0]
+	isForgotten := original.status != down && max(s.processes[1].known[0], s.processes[2].known[0]) < original.incarnation
+	if isFirstClone && isForgotten && original.status == ready && m.variant != "a forgotten process is replaced while it runs" {
+		return
+	}
 	s.startCount++
 	s.hasClone = s.hasClone || x == clone
 	choices := []int8{none, (getNode(x) + 1) % 3, (getNode(x) + 2) % 3}
@@ -256,7 +271,12 @@ func (m *search) expand(s state) {
 		}
 		next := s
 		next.processes[x].stop()
-		m.visit(next, true, "crash", x, x)
+		switch {
+		case *tableBits == 0 || getNode(x) == 0 && int(s.startCount) < *maxStarts:
+			m.visit(next, true, "crash", x, x)
+		case getNode(x) != 0: // Until its next start, a crashed process does what one without any step does.
+			m.startProcess(next, x)
+		}
 		// This covers every answer from memory that node 2 may have given.
 		if x == 2 && strings.HasPrefix(m.variant, "a stalled disk forgets processes") {
 			next.processes[x].known = s.storedKnown
@@ -377,6 +397,108 @@ func findViolation(variant string) (stateCount int, path []string) {
 	return len(steps), path
 }
 
+// mirror exchanges nodes 1 and 2, which only the variants with a stalled disk tell apart.
+func mirror(s state) state {
+	s.processes[1], s.processes[2] = s.processes[2], s.processes[1]
+	for x := range s.processes {
+		p := &s.processes[x]
+		p.known[1], p.known[2], p.answers[1], p.answers[2] = p.known[2], p.known[1], p.answers[2], p.answers[1]
+		for _, node := range []*int8{&p.promise, &p.voucher, &p.releaseFrom} {
+			if *node > 0 {
+				*node = 3 - *node
+			}
+		}
+	}
+	return s
+}
+
+// searchInParallel is findViolation for billions of states. It keeps only their hashes, and the current depth's states.
+func searchInParallel(variant string) (stateCount int, path []string) {
+	seed, table := maphash.MakeSeed(), make([]atomic.Uint64, 1<<*tableBits)
+	isSymmetric := !strings.HasPrefix(variant, "a stalled disk")
+	parents := make([]uint32, len(table))
+	addState := func(s state) (index uint32, isNew bool) {
+		hash := maphash.Comparable(seed, s)
+		if isSymmetric {
+			hash = min(hash, maphash.Comparable(seed, mirror(s)))
+		}
+		for index = uint32(hash % uint64(len(table))); ; index = uint32((int(index) + 1) % len(table)) {
+			if slot := &table[index]; slot.Load() == 0 && slot.CompareAndSwap(0, hash) {
+				return index, true
+			} else if slot.Load() == hash {
+				return index, false
+			}
+		}
+	}
+	initialIndex, _ := addState(createInitialState())
+	var replayPath func(index uint32) (reached state)
+	replayPath = func(index uint32) (reached state) {
+		if index == initialIndex {
+			return createInitialState()
+		}
+		previous, isFound := replayPath(parents[index]), false
+		(&search{variant: variant, visit: func(next state, _ bool, action string, x, y int) {
+			if nextIndex, _ := addState(next); nextIndex == index && !isFound {
+				reached, isFound, path = next, true, append(path, fmt.Sprintf("%s %d/%d", action, x, y))
+			}
+		}}).expand(previous)
+		return reached
+	}
+	const chunkLength = 4096
+	var violating atomic.Pointer[uint32]
+	for level := [][]state{{createInitialState()}}; len(level) > 0; {
+		var nextLevel [][]state
+		var mutex sync.Mutex
+		var workers sync.WaitGroup
+		var takenCount atomic.Int64
+		for range runtime.GOMAXPROCS(0) {
+			workers.Go(func() {
+				var current state
+				var currentIndex uint32
+				found := make([]state, 0, chunkLength)
+				flush := func() {
+					mutex.Lock()
+					defer mutex.Unlock()
+					if stateCount += len(found); stateCount > len(table)/10*9 {
+						panic("-table-bits is too low")
+					}
+					nextLevel, found = append(nextLevel, found), make([]state, 0, chunkLength)
+				}
+				m := &search{variant: variant, visit: func(next state, isSafe bool, _ string, _, _ int) {
+					if !isSafe {
+						violating.Store(new(currentIndex))
+					}
+					if next == current {
+						return
+					}
+					if index, isNew := addState(next); isNew {
+						parents[index] = currentIndex
+						if found = append(found, next); len(found) == chunkLength {
+							flush()
+						}
+					}
+				}}
+				for index := takenCount.Add(1) - 1; index < int64(len(level)); index = takenCount.Add(1) - 1 {
+					for _, current = range level[index] {
+						currentIndex, _ = addState(current)
+						m.expand(current)
+					}
+					level[index] = nil
+				}
+				if len(found) > 0 {
+					flush()
+				}
+			})
+		}
+		workers.Wait()
+		if level = nextLevel; violating.Load() != nil {
+			replayPath(*violating.Load())
+			return stateCount, append(path, "commit")
+		}
+	}
+	return stateCount, nil
+}
+
 func main() {
 	flag.Parse()
 	for _, variant := range []string{
@@ -384,7 +506,7 @@ func main() {
 		"one answer suffices", "the own disk is trusted", "a stale voucher is kept", "the own promise is ignored",
 		"a disk fails while a replaced partner runs", "a promise is dropped unasked",
 		"a stalled disk forgets processes, and a disk fails beside a replaced one", "a stalled disk forgets processes",
-		"design",
+		"a disk fails while two processes start", "a forgotten process is replaced while it runs", "design",
 	} {
 		if *onlyVariant != "" && variant != *onlyVariant {
 			continue
@@ -392,6 +514,8 @@ func main() {
 		find := findViolation
 		if *walkCount > 0 {
 			find = walkRandomly
+		} else if *tableBits > 0 {
+			find = searchInParallel
 		}
 		stateCount, path := find(variant)
 		if path == nil {
