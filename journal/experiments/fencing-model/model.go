@@ -131,7 +131,8 @@ func (m *search) startProcess(s state, x int) {
 	// A process that has started from its partner alone is forgotten with that partner's disk, and could outrank its replacement.
 	original := s.processes[0]
 	isForgotten := original.status != down && max(s.processes[1].known[0], s.processes[2].known[0]) < original.incarnation
-	if isFirstClone && isForgotten && original.status == ready && m.variant != "a forgotten process is replaced while it runs" {
+	hasAnswer := original.status == ready || original.answers[1].isValid || original.answers[2].isValid
+	if isFirstClone && isForgotten && hasAnswer && m.variant != "a forgotten process is replaced while it runs" {
 		return
 	}
 	s.startCount++

@@ -8,7 +8,7 @@
 // or its link closes before any node starts again. Clocks order the IDs correctly, and nobody overrides a wait.
 // Pairing and second processes are in ../fencing-model.
 //
-// Any two disks can be empty or from an earlier cluster at once, but no old disk returns before the restore has ended.
+// Any two disks can be empty or from an earlier cluster at once, but no old disk returns before the first commit after a restore.
 // A rollback within a cluster is the only fault until its node is ready.
 package main
 
@@ -185,7 +185,12 @@ func (m *search) applyRule(s *state, x int) bool {
 }
 
 func (m *search) applyRules(s *state, x int) {
+	n := &s.nodes[x]
+	previousID := n.id
 	for m.applyRule(s, x) {
+	}
+	if n.id != previousID && m.variant != "answers outlast the founding" {
+		n.answers = [3]answer{}
 	}
 }
 
@@ -253,7 +258,7 @@ func (m *search) startNode(s state, x int) {
 			})
 		}
 	}
-	if saved := s.nodes[x].saved; saved.state != empty && (!saved.isForeign || saved.id < s.lastID || s.hasCommitSinceRestore) {
+	if saved := s.nodes[x].saved; saved.state != empty && (!saved.isForeign || s.hasCommitSinceRestore) {
 		saved.isBad, saved.isRolledBack = true, !saved.isForeign
 		try("start with the old disk", func(n *node) { n.replaceDisk(saved) })
 	}
@@ -430,7 +435,7 @@ func main() {
 	for _, variant := range []string{
 		"one answer suffices", "an empty node joins one survivor", "an incomplete copy counts", "an empty node founds",
 		"the majority's ID wins", "a rollback beside a lost disk",
-		"a confirmation need not await the founding",
+		"a confirmation need not await the founding", "answers outlast the founding",
 		"a silent link stays open, and one disk is restored", "a silent link stays open", "design",
 	} {
 		if *onlyVariant != "" && variant != *onlyVariant {
