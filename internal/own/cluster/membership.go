@@ -18,7 +18,8 @@ var ErrDiscarded = errors.New("the data directory is from before a restore of it
 //
 //  1. A restored or empty node offers itself with a random nonce. So does an unconfirmed sibling of the same cluster.
 //  2. Once all three have offered themselves, the first with data draws an ID, and lists the three nonces. Among three
-//     empty nodes, that takes a bootstrap. A node joins the cluster that lists its nonce, and keeps its log.
+//     empty nodes, that takes a bootstrap. A node joins the cluster that lists its nonce, and keeps its log. It then
+//     asks its siblings again, so that nothing is committed while one still belongs to the old cluster.
 //  3. Any other empty node joins only a cluster in which both siblings hold a complete log. So two empty nodes never
 //     continue from a survivor, until the operator has that survivor offer itself.
 //  4. A node whose siblings both belong to one later cluster discards its data. Nothing else depends on clocks.
@@ -249,6 +250,9 @@ func (n *Node) advanceMembership() error {
 		}
 		n.fence.announce()
 		for _, peer := range n.siblings {
+			if m.ID != previousID {
+				n.recovery.discardAnswer(peer)
+			}
 			n.updateSession(peer, m.ID != previousID)
 		}
 	}

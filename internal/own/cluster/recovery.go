@@ -180,7 +180,7 @@ func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswe
 	return nil
 }
 
-// discardAnswer follows the replacement of either process. The sibling's
+// discardAnswer follows a change of the cluster, and the replacement of either process. The sibling's
 // successor may have lost its record of this process, and admitted an earlier one.
 func (r *recovery) discardAnswer(peer *sibling) {
 	if !r.consensus.isStarted() {

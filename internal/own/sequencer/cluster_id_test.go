@@ -301,6 +301,27 @@ func TestLeadersOfOneRestoreFoundOneCluster(t *testing.T) {
 	}
 }
 
+// Node 1 would otherwise stay a member of the old cluster, with which an old disk could continue without any command.
+func TestNewClusterAcknowledgesNothingBeforeAllThreeHaveJoined(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(1)
+	c.checkAcknowledged()
+	backup, backupID := c.nodes[0].takeBackup(), c.nodes[0].Status().ClusterID
+	c.links.Partition(func(from, to network.Peer) bool { return from.NodeIndex != 1 && to.NodeIndex != 1 })
+	c.startRestored(backup)
+	c.clock.RunFor(5 * time.Second) // Nodes 0 and 2 each have the answer of node 1.
+	c.links.Partition(func(from, to network.Peer) bool { return from.NodeIndex == 1 || to.NodeIndex == 1 })
+	c.clock.RunFor(time.Minute)
+	if c.nodes[0].Status().ClusterID == backupID || c.nodes[1].Status().ClusterID != backupID {
+		t.Fatal("expected node 0 in a new cluster, and node 1 in the old one")
+	}
+	c.nodes[0].checkWaiting("node 1")
+	c.nodes[2].checkWaiting("node 1")
+	c.links.Heal()
+	c.waitUntilReady()
+	c.checkNewCluster(backupID)
+}
+
 func TestDiskWithoutDataFromAnEarlierBootstrapStopsNoSibling(t *testing.T) {
 	t.Parallel()
 	for seed := range testtool.SelectCaseCount[uint64](12) {
