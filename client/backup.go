@@ -27,7 +27,13 @@ func (c *Client) OpenBackup(ctx context.Context, nodeIndex int, includesGraph bo
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+source.token)
+	token, err := c.credentials.getToken(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if token.authorization != "" {
+		request.Header.Set("Authorization", token.authorization)
+	}
 	request.Close = true
 	monitor := newLivenesses(1, max(backupTimeout, c.options.FailoverTimeout))[0]
 	response, err := newTransport(source.tlsConfig, monitor, time.Second).RoundTrip(request)

@@ -79,7 +79,9 @@ func (s *callStream) callUnary(ctx context.Context, procedure string, request, r
 		s.cancelCall(id)
 		return describeContextError(ctx, nil)
 	}
-	if call.err != nil {
+	if connect.CodeOf(call.err) == connect.CodeUnauthenticated {
+		return errNotStreamed // The stream's token can be older than the client's.
+	} else if call.err != nil {
 		return call.err
 	}
 	return proto.Unmarshal(call.response, response)

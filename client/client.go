@@ -47,10 +47,11 @@ type Options struct {
 type Client struct {
 	lacev1.LaceServiceClient
 
-	pool     *Pool
-	ownsPool bool
-	options  Options
-	nodes    []*node
+	credentials *credentials
+	pool        *Pool
+	ownsPool    bool
+	options     Options
+	nodes       []*node
 	// preferred is the index of the node for appends, and reader that of the node for hedged reads.
 	preferred, reader atomic.Int32
 	// leader is the node of the latest leader hint, or nil.
@@ -87,12 +88,12 @@ func New(profile Profile, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := profile.LoadToken()
+	caller, err := profile.loadCredentials()
 	if err != nil {
 		pool.Close()
 		return nil, err
 	}
-	c := pool.NewClient(token)
+	c := pool.newClient(caller)
 	c.ownsPool = true
 	return c, nil
 }

@@ -19,7 +19,6 @@ const idleConnectionTimeout = 30 * time.Second
 // node is the client's state for one endpoint.
 type node struct {
 	baseURL   string
-	token     string
 	tlsConfig *tls.Config
 	liveness  *liveness
 	prober    *prober
@@ -63,26 +62,14 @@ func newTransport(tlsConfig *tls.Config, monitor *liveness, pingDelay time.Durat
 	}
 }
 
-func newNode(transport *prober, token string, tlsConfig *tls.Config) *node {
+func newNode(transport *prober, caller *credentials, tlsConfig *tls.Config) *node {
 	rpc := connect.NewClient(
 		connecthttp.NewTransport(&http.Client{Transport: transport}, transport.baseURL,
 			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes)),
-		addBearerToken(token))
+		caller.intercept)
 	return &node{
-		baseURL: transport.baseURL, token: token, tlsConfig: tlsConfig, liveness: transport.liveness,
+		baseURL: transport.baseURL, tlsConfig: tlsConfig, liveness: transport.liveness,
 		prober: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc),
-	}
-}
-
-func addBearerToken(token string) connect.ClientInterceptor {
-	authorization := "Bearer " + token
-	return func(next connect.ClientFunc) connect.ClientFunc {
-		return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
-			if info, ok := connect.CallInfoForClientContext(ctx); ok {
-				info.RequestHeader().Set("Authorization", authorization)
-			}
-			return next(ctx, spec)
-		}
 	}
 }
 

@@ -63,12 +63,18 @@ func NewPool(profile Profile, options Options) (*Pool, error) {
 	return p, nil
 }
 
-// NewClient returns a client that sends token. Close it before the pool.
+// NewClient returns a client that sends token or, if that is empty, uses the profile's certificate. Close it before the pool.
 func (p *Pool) NewClient(token string) *Client {
-	c := &Client{pool: p, options: p.options, outage: newOutageGate(), keyPrefix: rand.Text()}
+	caller := new(credentials)
+	caller.current.Store(newBearerToken(token))
+	return p.newClient(caller)
+}
+
+func (p *Pool) newClient(caller *credentials) *Client {
+	c := &Client{credentials: caller, pool: p, options: p.options, outage: newOutageGate(), keyPrefix: rand.Text()}
 	c.lifetime, c.cancel = context.WithCancel(p.lifetime)
 	for _, transport := range p.probers {
-		added := newNode(transport, token, p.tlsConfig)
+		added := newNode(transport, caller, p.tlsConfig)
 		added.monitored = lacev1.NewLaceServiceClient(connect.NewClient(monitoredTransport{c, added}))
 		added.calls = newCallStream(c.lifetime, added.service)
 		c.nodes = append(c.nodes, added)

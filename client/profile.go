@@ -29,12 +29,17 @@ type Profile struct {
 	CAFile string `toml:"ca_file,omitempty"`
 	// ServerName replaces the endpoint's host name in certificate verification.
 	ServerName string `toml:"server_name,omitempty"`
-	// Token is the bearer token. Set either Token or TokenFile.
+	// Token is the bearer token. Set one of Token, TokenFile, OAuth and CertificateFile.
 	Token string `toml:"token,omitempty"`
-	// TokenFile is the path of a file that holds the bearer token.
+	// TokenFile is the path of a file that holds the bearer token. It is read again when a node refuses the token.
 	TokenFile string `toml:"token_file,omitempty"`
 	// FailoverTimeout is the default of Options.FailoverTimeout, such as "2s".
 	FailoverTimeout string `toml:"failover_timeout,omitempty"`
+	// CertificateFile holds a PEM client certificate with its intermediates, and KeyFile its key, unless the same file does.
+	// Each new connection reads them again. A node uses the certificate only for calls without a bearer token.
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+	OAuth           *OAuth `toml:"oauth,omitempty"`
 }
 
 // LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
@@ -43,7 +48,11 @@ func LoadProfile(path string) (Profile, error) {
 	if err := tomlfile.Decode(path, &profile); err != nil {
 		return Profile{}, fmt.Errorf("read profile: %w", err)
 	}
-	for _, file := range []*string{&profile.CAFile, &profile.TokenFile} {
+	files := []*string{&profile.CAFile, &profile.TokenFile, &profile.CertificateFile, &profile.KeyFile}
+	if profile.OAuth != nil {
+		files = append(files, &profile.OAuth.ClientSecretFile, &profile.OAuth.CAFile)
+	}
+	for _, file := range files {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -71,35 +80,43 @@ func (p Profile) LoadToken() (string, error) {
 	if p.Token != "" {
 		return p.Token, nil
 	}
-	data, err := textfile.ReadFile(p.TokenFile, textfile.DefaultMaxBytes)
-	if err != nil {
-		return "", fmt.Errorf("read token_file: %w", err)
-	}
-	token := string(bytes.TrimSpace(data))
-	if token == "" {
-		return "", fmt.Errorf("token_file %s is empty", p.TokenFile)
-	}
-	if strings.ContainsFunc(token, unicode.IsSpace) {
-		return "", fmt.Errorf("token_file %s has several lines or words, expected only the token", p.TokenFile)
-	}
-	return token, nil
+	return readSecret("token_file", p.TokenFile)
 }
 
-// LoadTLSConfig returns the TLS configuration that verifies the profile's nodes.
-func (p Profile) LoadTLSConfig() (*tls.Config, error) {
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: p.ServerName}
-	if p.CAFile == "" {
-		return tlsConfig, nil
-	}
-	authorities, err := textfile.ParseFile(p.CAFile, pemfile.ParseCertificates)
+// readSecret returns the one word in the file that the profile's key names.
+func readSecret(key, path string) (string, error) {
+	data, err := textfile.ReadFile(path, textfile.DefaultMaxBytes)
 	if err != nil {
-		return nil, fmt.Errorf("read ca_file: %w", err)
+		return "", fmt.Errorf("read %s: %w", key, err)
 	}
-	tlsConfig.RootCAs = x509.NewCertPool()
-	for _, authority := range authorities {
-		tlsConfig.RootCAs.AddCert(authority)
+	secret := string(bytes.TrimSpace(data))
+	if secret == "" {
+		return "", fmt.Errorf("%s %s is empty", key, path)
 	}
-	return tlsConfig, nil
+	if strings.ContainsFunc(secret, unicode.IsSpace) {
+		return "", fmt.Errorf("%s %s has several lines or words, expected only the token", key, path)
+	}
+	return secret, nil
+}
+
+// LoadTLSConfig returns the TLS configuration that verifies the profile's nodes, and presents its certificate.
+func (p Profile) LoadTLSConfig() (*tls.Config, error) {
+	roots, err := loadAuthorities("ca_file", p.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: p.ServerName, RootCAs: roots}
+	return tlsConfig, p.addCertificate(tlsConfig)
+}
+
+// loadAuthorities returns nil, which selects the system's roots, if path is empty.
+func loadAuthorities(key, path string) (roots *x509.CertPool, err error) {
+	if path != "" {
+		if roots, err = textfile.ParseFile(path, pemfile.ParsePool); err != nil {
+			return nil, fmt.Errorf("read %s: %w", key, err)
+		}
+	}
+	return roots, nil
 }
 
 func (p Profile) parseFailoverTimeout() (time.Duration, error) {

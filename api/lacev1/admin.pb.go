@@ -307,10 +307,12 @@ type AccessLogEntry struct {
 	Principal     string `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
 	RemoteAddress string `protobuf:"bytes,3,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
 	// "read", "disclose", "export", "erase", or the name of an administrative call.
-	Action        string   `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
-	Ids           []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
-	Detail        string   `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
-	NodeIndex     uint32   `protobuf:"varint,7,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	Action    string   `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	Ids       []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
+	Detail    string   `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	NodeIndex uint32   `protobuf:"varint,7,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	// The holder of the client certificate or the OIDC access token. Empty for a static token.
+	Subject       string `protobuf:"bytes,8,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *AccessLogEntry) GetNodeIndex() uint32 {
 		return x.NodeIndex
 	}
 	return 0
+}
+
+func (x *AccessLogEntry) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 type OverrideRecoveryRequest struct {
@@ -780,7 +789,7 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\x04 \x01(\rR\tnodeIndex\"\xe6\x01\n" +
+	"node_index\x18\x04 \x01(\rR\tnodeIndex\"\x80\x02\n" +
 	"\x0eAccessLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12%\n" +
@@ -789,7 +798,8 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\a \x01(\rR\tnodeIndex\"\xa5\x01\n" +
+	"node_index\x18\a \x01(\rR\tnodeIndex\x12\x18\n" +
+	"\asubject\x18\b \x01(\tR\asubject\"\xa5\x01\n" +
 	"\x17OverrideRecoveryRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\x12\"\n" +
 	"\n" +

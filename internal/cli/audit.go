@@ -174,6 +174,9 @@ func (e *environment) printAccessLog(
 					entry.GetRemoteAddress(),
 					entry.GetAction(),
 				)
+				if entry.GetSubject() != "" {
+					fmt.Fprintf(w, " by %q", entry.GetSubject())
+				}
 				if entry.GetDetail() != "" {
 					fmt.Fprintf(w, "  %q", entry.GetDetail())
 				}

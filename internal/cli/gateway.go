@@ -21,7 +21,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 		Long: `Serve the API of all three nodes on one local port, until SIGINT or SIGTERM.
 
 Each call fails over, is hedged and is repeated safely, as in the Go client. It passes on the caller's
-own bearer token, so the profile needs none. Without --certificate the port has no TLS, and must be on loopback.`,
+own bearer token, and ignores the profile's credentials. Without --certificate the port has no TLS, and must be on loopback.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -34,6 +34,7 @@ own bearer token, so the profile needs none. Without --certificate the port has 
 		if err != nil {
 			return err
 		}
+		profile.CertificateFile, profile.KeyFile = "", "" // No caller may get the rights of that certificate.
 		pool, err := client.NewPool(profile, client.Options{})
 		if err != nil {
 			return err

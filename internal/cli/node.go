@@ -56,6 +56,7 @@ type configReport struct {
 	PeerCount             int       `json:"peer_count"`
 	SigningKeyCount       int       `json:"signing_key_count"`
 	TokenCount            int       `json:"token_count"`
+	ProviderKeyCount      int       `json:"oidc_key_count,omitempty"`
 	MeshCertificateExpiry time.Time `json:"mesh_certificate_expiry"`
 	APICertificateExpiry  time.Time `json:"api_certificate_expiry"`
 }
@@ -64,7 +65,7 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check --config FILE",
 		Short: "Validate a configuration and the files that it names",
-		Long:  "Validate a configuration and the files that it names. It may run beside the node, and changes\nnothing but a small object that it writes to the archive, reads and deletes.",
+		Long:  "Validate a configuration and the files that it names. It may run beside the node, and changes\nnothing but a small object that it writes to the archive, reads and deletes. It fetches the keys of the OIDC provider.",
 		Args:  cobra.NoArgs,
 	}
 	return runWithConfig(command, func(settings *config.Config, _ []string) error {
@@ -84,6 +85,10 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 		if err := setup.ProbeArchive(command.Context()); err != nil {
 			return err
 		}
+		providerKeyCount, err := setup.ProbeProvider(command.Context())
+		if err != nil {
+			return err
+		}
 		own, _ := setup.Roster.Member(setup.Self.Member)
 		report := configReport{
 			Network:               setup.Roster.NetworkID().String(),
@@ -92,6 +97,7 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 			NodeIndex:             setup.Self.NodeIndex,
 			PeerCount:             setup.CountPeers(),
 			SigningKeyCount:       len(setup.Keyring.Credentials()),
+			ProviderKeyCount:      providerKeyCount,
 			TokenCount:            len(setup.Tokens),
 			MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter,
 			APICertificateExpiry:  setup.GetAPICertificateExpiry(),
@@ -106,6 +112,9 @@ func (r configReport) writeText(w io.Writer) {
 	fmt.Fprintf(w, "peer organizations\t%d\n", r.PeerCount)
 	fmt.Fprintf(w, "signing keys\t%d\n", r.SigningKeyCount)
 	fmt.Fprintf(w, "API tokens\t%d\n", r.TokenCount)
+	if r.ProviderKeyCount > 0 {
+		fmt.Fprintf(w, "OIDC keys\t%d\n", r.ProviderKeyCount)
+	}
 	fmt.Fprintf(w, "mesh certificate\tvalid until %s\n", r.MeshCertificateExpiry.Format(time.RFC3339))
 	fmt.Fprintf(w, "API certificate\tvalid until %s\n", r.APICertificateExpiry.Format(time.RFC3339))
 }

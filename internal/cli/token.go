@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,22 +16,20 @@ import (
 	"github.com/salvora/blocklace/internal/base/kindset"
 )
 
-// tokenIDLength is the number of hexadecimal digits of a token's hash that identify it.
-const tokenIDLength = 12
-
 func addTokenFileFlag(command *cobra.Command) *string {
 	defer requireFlags(command, "file")
 	return command.Flags().String("file", "", "the token `file` that api.tokens names")
 }
 
-func getTokenID(token auth.Token) string { return strings.ToLower(token.SHA256[:tokenIDLength]) }
-
 func newTokenCreateCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create NAME --rights RIGHTS --file FILE",
 		Short: "Add a token and print its secret, which is not stored",
-		Long:  "Add a token and print its secret, which is not stored. Copy the file to all three nodes and reload them.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Add a token and print its secret, which is not stored. Copy the file to all three nodes and reload them.
+
+With --certificate or --claim there is no secret: the entry gives its rights to the client certificates or the
+OIDC access tokens that it selects. A caller gets those of the first such entry.`,
+		Args: cobra.ExactArgs(1),
 	}
 	path := addTokenFileFlag(command)
 	rightNames := command.Flags().StringSlice("rights", nil, fmt.Sprintf("all, or any of %v", auth.AllRights()))
@@ -39,6 +38,17 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 	days := command.Flags().Uint16("days", 0, "days until the token expires (default: never)")
 	keyNamespace := command.Flags().String("key-namespace", "",
 		"`name` that keeps the token's idempotency keys apart from those of other applications")
+	certificate := command.Flags().String(
+		"certificate",
+		"",
+		"select the client certificates with this `name`: DNS:NAME, URI:URI, email:ADDRESS, or a subject such as CN=app,O=Bank",
+	)
+	claims := command.Flags().StringArray(
+		"claim",
+		nil,
+		"select the OIDC access tokens with all of these claims, each as `NAME=VALUE`",
+	)
+	command.MarkFlagsMutuallyExclusive("certificate", "claim")
 	requireFlags(command, "rights")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		rights, err := parseRights(*rightNames)
@@ -64,6 +74,9 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 				token.Rights = slices.DeleteFunc(rights, func(right auth.Right) bool { return right == auth.Administer })
 			}
 		}
+		if *certificate != "" || len(*claims) > 0 {
+			secret, token.SHA256, token.Certificate, token.Claims = "", "", *certificate, *claims
+		}
 		if *days > 0 {
 			token.Expires = time.Now().UTC().AddDate(0, 0, int(*days)).Truncate(time.Second)
 		}
@@ -71,8 +84,8 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return env.printResult(
-			map[string]string{"id": getTokenID(token), "secret": secret},
-			func(w io.Writer) { fmt.Fprintln(w, secret) },
+			map[string]string{"id": token.GetID(), "secret": secret},
+			func(w io.Writer) { fmt.Fprintln(w, cmp.Or(secret, token.GetID())) },
 		)
 	}
 	return command
@@ -106,7 +119,7 @@ func newTokenListCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return env.printResult(map[string]any{"tokens": append([]auth.Token{}, tokens...)}, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tNAME\tRIGHTS\tEXPIRES\tKINDS")
+			fmt.Fprintln(w, "ID\tNAME\tRIGHTS\tEXPIRES\tKINDS\tCREDENTIAL")
 			for _, token := range tokens {
 				expiry := "never"
 				if !token.Expires.IsZero() {
@@ -116,7 +129,8 @@ func newTokenListCommand(env *environment) *cobra.Command {
 				if token.Kinds.IsLimited() {
 					kinds = fmt.Sprintf("%q", token.Kinds)
 				}
-				fmt.Fprintf(w, "%s\t%q\t%v\t%s\t%s\n", getTokenID(token), token.Name, token.Rights, expiry, kinds)
+				fmt.Fprintf(w, "%s\t%q\t%v\t%s\t%s\t%s\n",
+					token.GetID(), token.Name, token.Rights, expiry, kinds, token.DescribeCredential())
 			}
 		})
 	}
@@ -142,7 +156,7 @@ func newTokenRevokeCommand(env *environment) *cobra.Command {
 			return err
 		}
 		kept := slices.DeleteFunc(slices.Clone(tokens), func(token auth.Token) bool {
-			return token.Name == arguments[0] || strings.EqualFold(getTokenID(token), arguments[0])
+			return token.Name == arguments[0] || strings.EqualFold(token.GetID(), arguments[0])
 		})
 		if matchCount := len(tokens) - len(kept); matchCount != 1 {
 			return withHint(

@@ -133,6 +133,9 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 		status.Problems = append(status.Problems, "the last reload failed, so the earlier credentials stay in use: "+
 			strings.ReplaceAll((*failure).Error(), "\n", "; "))
 	}
+	if err := i.node.checkProvider(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	status.Diagnosis = i.node.monitor.Diagnose(i.node.getMemberName)
 	status.FinalizedVersion = i.Finalized.Get()
 	status.Problems = append(status.Problems, i.listVersionProblems(i.Replica.Status().Links)...)
@@ -186,7 +189,8 @@ func describeWait(waitingFor string) error {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	setup := n.setup.Load()
 	snapshot := metrics.Snapshot{
-		HasReloadFailed:  n.reloadFailure.Load() != nil,
+		HasReloadFailed: n.reloadFailure.Load() != nil,
+		Refusals:        &n.tokens.Refusals, HasProviderFailed: n.checkProvider() != nil,
 		HasDiscardedData: n.hasDiscardedData.Load(),
 		IsDiskFull:       n.space.budget.IsLow(),
 		Diagnosis:        n.monitor.Diagnose(n.getMemberName), GetMemberName: n.getMemberName,

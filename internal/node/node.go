@@ -115,6 +115,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	if err := n.applySetup(setup); err != nil {
 		return err
 	}
+	defer n.startProvider(ctx)()
 	defer n.reloadOnSignal(reloadSignals)()
 	if n.directory, err = datadir.Lock(settings.DataDirectory); err != nil {
 		return err

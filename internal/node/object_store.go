@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -92,13 +91,8 @@ func openBucket(settings *config.Archive, url string, refusesVersions bool) (_ *
 		return nil, fmt.Errorf("archive.url: %w", err)
 	}
 	if settings.Authorities != "" {
-		certificates, err := textfile.ParseFile(settings.Authorities, pemfile.ParseCertificates)
-		if err != nil {
+		if options.Authorities, err = textfile.ParseFile(settings.Authorities, pemfile.ParsePool); err != nil {
 			return nil, fmt.Errorf("archive.authorities: %w", err)
-		}
-		options.Authorities = x509.NewCertPool()
-		for _, certificate := range certificates {
-			options.Authorities.AddCert(certificate)
 		}
 	}
 	return objectstore.NewS3(options), nil

@@ -37,6 +37,9 @@ func (n *node) reload() error {
 		return err
 	}
 	n.reloadFailure.Store(nil)
+	if n.tokens.Provider != nil {
+		n.tokens.Provider.RequestKeys()
+	}
 	n.logger.Info("reloaded credentials", "mesh_certificate_expiry", setup.MeshCertificate.Leaf.NotAfter,
 		"api_certificate_expiry", setup.GetAPICertificateExpiry(),
 		"signing_key_count", len(setup.Keyring.Credentials()), "token_count", len(setup.Tokens))
@@ -101,6 +104,7 @@ func (n *node) applySetup(setup *Setup) error {
 	if err := n.tokens.Replace(setup.Tokens); err != nil {
 		return err
 	}
+	n.tokens.ClientAuthorities.Store(setup.clientAuthorities)
 	n.process.Generation.Store(certificateGeneration)
 	n.setup.Store(setup)
 	return nil

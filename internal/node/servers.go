@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/console"
 )
@@ -21,7 +22,6 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
-	maxHeaderBytes    = 8 << 10
 )
 
 // startServers opens the HTTP listeners, which stay open while the core reopens.
@@ -43,10 +43,15 @@ func (n *node) startServers() (stop func(), err error) {
 		NextProtos:     []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.setup.Load().APICertificate, nil },
 	}
+	if n.config.API.ClientAuthorities != "" {
+		// The API verifies the certificate, so that a refusal has a message, and a reload applies to open connections.
+		apiTLS.ClientAuth = tls.RequestClientCert
+	}
 	newServer := func(handler http.Handler) *http.Server {
 		server := &http.Server{
-			Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-			ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
+			Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+			MaxHeaderBytes: lacev1.MaxHeaderBytes,
+			ErrorLog:       slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
 		}
 		servers = append(servers, server)
 		return server
@@ -88,7 +93,7 @@ func (n *node) startServers() (stop func(), err error) {
 
 func (n *node) newAPIHandler() http.Handler {
 	pages := http.NewServeMux()
-	pages.Handle(console.Path, console.NewHandler())
+	pages.Handle(console.Path, console.NewHandler(n.describeConsoleProvider()))
 	pages.Handle("/{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; path == "/" || strings.HasPrefix(path+"/", console.Path) {

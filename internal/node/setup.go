@@ -27,6 +27,11 @@ type Setup struct {
 	Keyring         *signer.Keyring
 	Tokens          []auth.Token
 
+	// clientAuthorities and providerAuthorities are nil unless their files are configured.
+	clientAuthorities   *auth.Authorities
+	providerAuthorities *x509.CertPool
+
+	api     *config.API
 	mesh    *config.Mesh
 	graph   *config.Graph
 	archive *config.Archive
@@ -61,8 +66,8 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 	if s.APICertificate, err = pki.LoadServerKeyPair(settings.API.Certificate, settings.API.Key); err != nil {
 		return nil, fmt.Errorf("api.certificate or api.key: %w", err)
 	}
-	if s.Tokens, err = auth.LoadFile(settings.API.Tokens); err != nil {
-		return nil, fmt.Errorf("api.tokens: %w", err)
+	if err := s.loadCredentials(&settings.API); err != nil {
+		return nil, err
 	}
 	if s.archiveKey, err = readArchiveKey(settings.Archive.KeyFile); err != nil {
 		return nil, err
@@ -97,7 +102,7 @@ func (s *Setup) checkCredentials() error {
 // Check reports what does not stop a node from starting, but keeps it from
 // working under members: invalid certificates and unknown peers.
 func (s *Setup) Check(members *roster.Roster) error {
-	var problems []error
+	problems := s.listUnusableTokens()
 	if _, err := verifyCertificate(members, s.MeshCertificate.Leaf); err != nil {
 		problems = append(problems, fmt.Errorf("mesh.certificate: %w", err))
 	}

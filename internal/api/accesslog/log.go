@@ -30,6 +30,7 @@ const (
 type Entry struct {
 	Time          time.Time `json:"time"`
 	Principal     string    `json:"principal"`
+	Subject       string    `json:"subject,omitempty"`
 	RemoteAddress string    `json:"remote_address"`
 	Action        string    `json:"action"`
 	IDs           []string  `json:"ids,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/auth"
 )
 
 // connection is the port's state of one accepted connection.
@@ -20,6 +21,8 @@ type connection struct {
 	// raw is that of inputSocket.
 	raw   syscall.RawConn
 	input *admission.InputQueue
+	// certificate is set by the handshake, and is nil unless the client has sent one.
+	certificate *auth.ClientCertificate
 	// authorizedCount is the number of calls in progress whose token the node has accepted.
 	authorizedCount atomic.Int64
 	hasAuthorized   atomic.Bool
@@ -43,6 +46,19 @@ type connectionKey struct{}
 func getConnection(ctx context.Context) *connection {
 	current, _ := ctx.Value(connectionKey{}).(*connection)
 	return current
+}
+
+// GetClientCertificate returns the unverified certificate of a request's connection, or nil. A browser also presents it
+// for the requests of other sites, which get none.
+func GetClientCertificate(request *http.Request) *auth.ClientCertificate {
+	current := getConnection(request.Context())
+	if current == nil || current.certificate == nil {
+		return nil
+	}
+	if site := request.Header.Get("Sec-Fetch-Site"); site == "cross-site" || site == "same-site" {
+		return nil
+	}
+	return current.certificate
 }
 
 // ServeAuthorized passes a call whose token the node has accepted to handler. Only such calls keep a full port from

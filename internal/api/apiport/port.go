@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/auth"
 )
 
 const (
@@ -163,7 +164,11 @@ func (p *Port) completeHandshake(ctx context.Context, opened *connection, window
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	secured := tls.Server(opened.socket, p.tlsConfig)
-	if secured.HandshakeContext(ctx) != nil || secured.ConnectionState().NegotiatedProtocol != "h2" {
+	if secured.HandshakeContext(ctx) != nil {
+		return secured
+	}
+	state := secured.ConnectionState()
+	if opened.certificate = auth.NewClientCertificate(state.PeerCertificates); state.NegotiatedProtocol != "h2" {
 		return secured
 	}
 	output := newUpdateCoalescer(frameWriter{secured, opened.socket}, windowBytes)

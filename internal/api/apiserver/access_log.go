@@ -17,8 +17,8 @@ import (
 
 // callRecord is what a call has logged and stored so far. It belongs to the call's goroutine.
 type callRecord struct {
-	// principal is the name that the token had at the last logAccess.
-	principal string
+	// principal is the name that the token had, and subject that of its holder, at the last logAccess.
+	principal, subject string
 	// storedID is the block that the call has created, or zero.
 	storedID block.ID
 	// isSubmitted is set once the write of a call that lacev1.ReportsSubmission selects may have been stored.
@@ -69,7 +69,7 @@ func (s *backend) logEssentialAccess(ctx context.Context, action, detail string,
 	if err != nil {
 		return err
 	}
-	getCallRecord(ctx).principal = token.Name
+	getCallRecord(ctx).principal, getCallRecord(ctx).subject = token.Name, getSession(ctx).GetSubject()
 	return s.logOutcome(ctx, action, detail, ids...)
 }
 
@@ -78,7 +78,7 @@ func (s *backend) logOutcome(ctx context.Context, action, detail string, ids ...
 	info, _ := connect.CallInfoForServerContext(ctx)
 	return s.accessLog.Append(accesslog.Entry{
 		Time: time.Now().UTC(), Principal: getCallRecord(ctx).principal, RemoteAddress: info.PeerAddr,
-		Action: action, IDs: formatAll(ids), Detail: detail,
+		Action: action, IDs: formatAll(ids), Detail: detail, Subject: getCallRecord(ctx).subject,
 	})
 }
 

@@ -130,6 +130,7 @@ func (s *adminService) ListAccessLog(
 		response.Entries = append(response.Entries, &lacev1.AccessLogEntry{
 			Time: timestamppb.New(entry.Time), Principal: entry.Principal, RemoteAddress: entry.RemoteAddress,
 			Action: entry.Action, Ids: entry.IDs, Detail: entry.Detail, NodeIndex: uint32(s.Self.NodeIndex),
+			Subject: entry.Subject,
 		})
 	}
 	return response, nil

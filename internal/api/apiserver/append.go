@@ -232,6 +232,11 @@ func (s *recordService) parseBatch(
 	for index := orderedCount; index < len(requests); index++ {
 		batch.addPart(ctx, requests[index:index+1], index, keyPrefix)
 	}
+	for i := range batch.parts {
+		for _, refusal := range batch.parts[i].refusals {
+			s.recordFailure(ctx, lacev1.LaceServiceBatchAppendProcedure, refusal)
+		}
+	}
 	batch.incompleteCount.Store(int64(len(batch.parts)))
 	return batch, nil
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"connectrpc.com/connect/v2"
 
@@ -149,7 +150,8 @@ func getSession(ctx context.Context) *auth.Session {
 
 // intercept enforces each procedure's policy and translates its error.
 func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
-	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (result error) {
+		defer func() { s.recordFailure(ctx, spec.Procedure, result) }()
 		record := new(callRecord)
 		ctx = context.WithValue(ctx, callRecordKey{}, record)
 		required := policies[spec.Procedure]
@@ -229,12 +231,46 @@ func (s *backend) authorize(ctx context.Context, right auth.Right) error {
 
 func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
 	token, err := getSession(ctx).GetToken()
-	if errors.Is(err, auth.ErrKindsChanged) {
-		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
-	} else if err != nil {
-		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	if err != nil {
+		return nil, translateCredentialError(err)
 	}
 	return token, nil
+}
+
+func translateCredentialError(err error) error {
+	code := connect.CodeUnauthenticated
+	if errors.Is(err, auth.ErrRepeatable) {
+		code = connect.CodeUnavailable
+	} else if errors.Is(err, auth.ErrUnmapped) {
+		code = connect.CodePermissionDenied
+	}
+	return connect.NewError(code, err.Error())
+}
+
+// refuseCall answers a request that has failed checkAccess with refusal, before any of it is read.
+func (s *backend) refuseCall(w http.ResponseWriter, request *http.Request, refusal error) {
+	session := getSession(request.Context())
+	cause := session.ConfirmRefusal(request.Context())
+	if cause != nil {
+		refusal = translateCredentialError(cause)
+	}
+	// An HTTP/1 server would otherwise read the body before it answers. A renewed certificate needs a new connection.
+	if request.ProtoMajor == 1 || errors.Is(cause, auth.ErrExpiredCertificate) {
+		w.Header().Set("Connection", "close")
+	}
+	session.RecordFailure(s.Logger, request.URL.Path, request.RemoteAddr, refusal)
+	if lacev1.ReportsSubmission(request.URL.Path) || request.URL.Path == lacev1.LaceServiceStreamAppendProcedure {
+		refusal = new(callRecord).reportNotSubmitted(s.translateError(refusal))
+	}
+	admission.WriteRefusal(w, request, refusal)
+}
+
+// recordFailure counts and logs the error of a call or of a record, if it is a refusal.
+func (s *backend) recordFailure(ctx context.Context, procedure string, err error) {
+	if err != nil {
+		info, _ := connect.CallInfoForServerContext(ctx)
+		getSession(ctx).RecordFailure(s.Logger, procedure, info.PeerAddr, err)
+	}
 }
 
 // authorizedStream ends a stream or a read at its next message once the token is removed or has expired.

@@ -17,12 +17,13 @@ func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request)
 	authorize := func() error { return cmp.Or(s.authorize(ctx, auth.Administer), s.authorize(ctx, auth.ReadContent)) }
 	token, err := s.authenticate(ctx)
 	if err = cmp.Or(err, authorize()); err != nil {
-		admission.WriteRefusal(w, request, err)
+		s.refuseCall(w, request, err)
 		return
 	}
 	admission.GetCall(ctx).InterruptOnError(authorize)
 	err = s.accessLog.Append(accesslog.Entry{
 		Time: time.Now().UTC(), Principal: token.Name, RemoteAddress: request.RemoteAddr, Action: "backup",
+		Subject: getSession(ctx).GetSubject(),
 	})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -76,6 +76,7 @@ func (c *callStream) receiveCalls(ctx context.Context, stream lacev1.LaceService
 		}
 		for _, call := range request.GetCalls() {
 			if err := c.startCall(ctx, call); err != nil {
+				c.recordFailure(ctx, call.GetProcedure(), err)
 				c.addResult(ctx, &lacev1.CallResult{Id: call.GetId(), Error: c.describeRefusal(call, err)})
 			}
 		}

@@ -231,9 +231,9 @@ func Mount(routes *http.ServeMux, dispatcher *connect.Server) {
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream
-	session := s.backend.Tokens.NewSession(request.Header.Get("Authorization"))
-	request = request.WithContext(context.WithValue(request.Context(), sessionKey{}, session))
 	required, isListed := policies[request.URL.Path]
+	session := s.backend.Tokens.NewSession(request.Header.Get("Authorization"), apiport.GetClientCertificate(request))
+	request = request.WithContext(context.WithValue(request.Context(), sessionKey{}, session))
 	admit := func(w http.ResponseWriter, request *http.Request) {
 		if required.class != admission.AppendStream {
 			defer s.backend.Calls[request.URL.Path].ObserveSince(latency.Now())
@@ -245,12 +245,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case !isListed:
 		apiport.ServeAnonymous(w, request, s.routes.ServeHTTP)
 	case err != nil:
-		apiport.ServeAnonymous(w, request, func(w http.ResponseWriter, request *http.Request) {
-			if request.ProtoMajor == 1 {
-				w.Header().Set("Connection", "close") // The server would otherwise read the body before it answers.
-			}
-			admission.WriteRefusal(w, request, err)
-		})
+		apiport.ServeAnonymous(
+			w,
+			request,
+			func(w http.ResponseWriter, request *http.Request) { s.backend.refuseCall(w, request, err) },
+		)
 	case required.class.IsAnonymous():
 		apiport.ServeAnonymous(w, request, admit)
 	default:

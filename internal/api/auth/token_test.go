@@ -22,7 +22,7 @@ func TestAuthenticate(t *testing.T) {
 		"bearer  " + secret:       nil,
 		"":                        ErrMissingToken,
 		secret:                    ErrMissingToken,
-		"Bearer":                  ErrUnknownToken,
+		"Bearer":                  ErrMissingToken,
 		"Bearer " + token.SHA256:  ErrUnknownToken,
 		"Bearer " + expiredSecret: ErrExpiredToken,
 	} {

@@ -24,7 +24,7 @@ func TestHandlerServesOnlyStaticFilesUnderThePolicy(t *testing.T) {
 		{http.MethodPost, "", "text/plain", http.StatusMethodNotAllowed},
 	} {
 		recorder := httptest.NewRecorder()
-		console.NewHandler().ServeHTTP(recorder, httptest.NewRequest(testCase.method, console.Path+testCase.path, nil))
+		console.NewHandler(nil).ServeHTTP(recorder, httptest.NewRequest(testCase.method, console.Path+testCase.path, nil))
 		contentType := recorder.Header().Get("Content-Type")
 		if recorder.Code != testCase.expectedStatus || !strings.HasPrefix(contentType, testCase.expectedType) {
 			t.Errorf("%+v: status %d and content type %q", testCase, recorder.Code, contentType)

@@ -68,7 +68,7 @@ func startFakeNode(t *testing.T, namePrefix string) *fakeNode {
 	connecthttp.Mount(apiMux, server, connecthttp.WithCodecs(codec))
 
 	mux := http.NewServeMux()
-	mux.Handle(console.Path, console.NewHandler())
+	mux.Handle(console.Path, console.NewHandler(nil))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.Header.Get("Authorization") != "Bearer "+validToken || node.isTokenRevoked.Load():

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/admission"
 )
 
 const (
 	maxConnections    = 4096
-	maxHeaderBytes    = 8 << 10
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
 	// pingInterval ends the streams of callers that have vanished.
@@ -49,8 +49,9 @@ func Listen(address string, certificate *tls.Certificate) (net.Listener, error) 
 // Serve answers calls on listener until ctx ends. It then ends the calls in progress, and waits for them.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, errorLog *log.Logger) error {
 	server := &http.Server{
-		Handler: g, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: errorLog, Protocols: new(http.Protocols),
+		Handler: g, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: lacev1.MaxHeaderBytes,
+		ErrorLog:       errorLog, Protocols: new(http.Protocols),
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: admission.MaxCalls, SendPingTimeout: pingInterval},
 	}
 	server.Protocols.SetHTTP1(true)

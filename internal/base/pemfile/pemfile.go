@@ -94,3 +94,13 @@ func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
 	}
 	return certificates, nil
 }
+
+// ParsePool returns the certificates of text as a set of authorities.
+func ParsePool(text []byte) (*x509.CertPool, error) {
+	certificates, err := ParseCertificates(text)
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool, err
+}

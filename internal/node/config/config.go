@@ -93,6 +93,9 @@ type API struct {
 	Key         string `toml:"key"`
 	// Tokens is the path of the file of token hashes and rights.
 	Tokens string `toml:"tokens"`
+	// ClientAuthorities, unless it is empty, is a PEM file with the issuers of client certificates and their revocation lists.
+	ClientAuthorities string `toml:"client_authorities,omitempty"`
+	OIDC              OIDC   `toml:"oidc,omitempty"`
 }
 
 // Inbox configures the keys to which other members address trades.

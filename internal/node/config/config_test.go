@@ -125,8 +125,8 @@ func TestErrorsNameTheLineOrKeyAndTheCause(t *testing.T) {
 func listKeys(prefix string, section reflect.Type) (keys []string) {
 	for field := range section.Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		if prefix == "" && field.Type.Kind() == reflect.Struct {
-			keys = append(keys, listKeys(name+".", field.Type)...)
+		if field.Type.Kind() == reflect.Struct && field.Type != reflect.TypeFor[Duration]() {
+			keys = append(keys, listKeys(prefix+name+".", field.Type)...)
 		} else {
 			keys = append(keys, prefix+name)
 		}

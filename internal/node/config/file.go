@@ -60,8 +60,14 @@ func (c *Config) listPaths() []pathSetting {
 		{"api.key", &c.API.Key},
 		{"api.tokens", &c.API.Tokens},
 	}
-	if c.Graph.ArchiveDirectory != "" {
-		settings = append(settings, pathSetting{"graph.archive_directory", &c.Graph.ArchiveDirectory})
+	for _, optional := range []pathSetting{
+		{"graph.archive_directory", &c.Graph.ArchiveDirectory},
+		{"api.client_authorities", &c.API.ClientAuthorities},
+		{"api.oidc.authorities", &c.API.OIDC.Authorities},
+	} {
+		if *optional.value != "" {
+			settings = append(settings, optional)
+		}
 	}
 	settings = append(settings, c.Archive.listPaths()...)
 	for i := range c.Amendments {

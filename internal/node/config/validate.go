@@ -58,6 +58,7 @@ func (c *Config) validate() error {
 	}
 	c.Archive.validate(&problems)
 	c.Mesh.validate(&problems)
+	c.API.OIDC.validate(&problems)
 	problems.checkInterval("signing.publish_interval", c.Signing.PublishInterval)
 	if interval := c.Inbox.RotationInterval.Duration; interval != 0 &&
 		(interval < time.Second || interval > maxRotationInterval) {

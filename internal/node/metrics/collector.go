@@ -76,6 +76,10 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")
 	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
 	e.emitFlag("reload_failed", "Whether the last reload of the credentials failed.", s.HasReloadFailed)
+	e.emitFlag("oidc_fetch_failed", "Whether the last fetch of the OIDC provider's keys failed.", s.HasProviderFailed)
+	const refusalHelp = "API calls and records of batches that were refused for their credential."
+	e.emitCounter("api_refusals", refusalHelp, s.Refusals.Unauthenticated.Load(), "code", "unauthenticated")
+	e.emitCounter("api_refusals", refusalHelp, s.Refusals.PermissionDenied.Load(), "code", "permission_denied")
 	var archive maintenance.ArchiveStatus
 	if s.Core != nil {
 		archive = s.Core.Replica.Status().Archive

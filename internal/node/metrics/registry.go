@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/diagnosis"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
@@ -28,6 +29,9 @@ type Snapshot struct {
 	HasDiscardedData bool
 	// HasReloadFailed reports that the node has refused its files at the last reload.
 	HasReloadFailed bool
+	// HasProviderFailed reports that the last fetch of the OIDC provider's keys has failed.
+	HasProviderFailed bool
+	Refusals          *auth.Refusals
 	// Core is nil while the data directory is closed.
 	Core                  *core.Core
 	Directory             *datadir.Directory

@@ -184,21 +184,31 @@ func (c *accessCaller) checkBackup() {
 
 // createCallers gives each grant a credential of each type.
 func createCallers(t *testing.T, own *organization) (callers []accessCaller) {
-	profile, gateway := own.loadAnonymousProfile(), startGateway(t, own.Profile)
-	url, tlsConfig := profile.Endpoints[1], testnetwork.Must(profile.LoadTLSConfig())
+	sources, profile, gateway := trustIdentities(own), own.loadAnonymousProfile(), startGateway(t, own.Profile)
 	for _, grant := range listGrants() {
 		secret, token := auth.GenerateToken(grant.Name)
-		entry := grant
-		entry.SHA256 = token.SHA256
-		own.addTokens(entry)
+		bySecret, byCertificate, byClaims := grant, grant, grant
+		bySecret.SHA256, byCertificate.Certificate = token.SHA256, "URI:spiffe://bank/"+grant.Name
+		byClaims.Claims = []string{"sub=app", "groups=" + grant.Name}
+		lifetime := time.Hour
+		if !grant.Expires.IsZero() { // The credential itself has expired, and not its entry.
+			lifetime, byCertificate.Expires, byClaims.Expires = 0, time.Time{}, time.Time{}
+		}
+		own.addTokens(bySecret, byCertificate, byClaims)
+		sources.provider.Lifetime.Store(int64(lifetime))
+		accessToken := sources.provider.IssueToken("app", grant.Name)
+		certificateProfile, _ := sources.newCertificateProfile(grant.Name, lifetime)
 		callers = append(callers,
-			accessCaller{newRawCaller(t, url, secret, tlsConfig.Clone()), "token", grant, false},
-			accessCaller{newRawCaller(t, gateway.URL, secret, nil), "token at the gateway", grant, true})
+			accessCaller{connectNode(t, profile, secret), "token", grant, false},
+			accessCaller{connectNode(t, certificateProfile, ""), "certificate", grant, false},
+			accessCaller{connectNode(t, profile, accessToken), "access token", grant, false},
+			accessCaller{newRawCaller(t, gateway.URL, secret, nil), "token at the gateway", grant, true},
+			accessCaller{newRawCaller(t, gateway.URL, accessToken, nil), "access token at the gateway", grant, true})
 	}
 	invalid := auth.Token{Expires: time.Now()}
 	return append(callers,
-		accessCaller{newRawCaller(t, url, "", tlsConfig.Clone()), "no credential", invalid, false},
-		accessCaller{newRawCaller(t, url, "lace_UNKNOWN", tlsConfig.Clone()), "unknown token", invalid, false})
+		accessCaller{connectNode(t, profile, ""), "no credential", invalid, false},
+		accessCaller{connectNode(t, profile, "lace_UNKNOWN"), "unknown token", invalid, false})
 }
 
 func TestEveryCallWithEveryCredentialAndScope(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	"syscall"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // site is the hosts of one organization that follows the guide. Its methods do
@@ -159,7 +161,10 @@ func (o *organization) countLogLines(nodeIndex int, message string) int {
 
 func (s *site) rotateToken(l *load) {
 	const title = "Rotate an API token"
-	g, oldClient := s.guide, s.api
+	// A client of the file would continue with the new token.
+	g, oldProfile := s.guide, s.loadAnonymousProfile()
+	oldProfile.Token = testnetwork.Must(testnetwork.Must(client.LoadProfile(s.Profile)).LoadToken())
+	oldClient := openProfile(s.t, oldProfile)
 	g.run(title, 0, s.offline, "YEAR=2030")
 	g.deliver(s.offline, s.nodes...)
 	g.run(title, 1, s.workstation)

@@ -20,7 +20,7 @@
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean,
  *   counts: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
- *   awaited_names: string[], rule?: object}} Decision
+ *   awaited_names: string[], rule?: object, kind?: string}} Decision
  * @typedef {{id: string, proposer_name: string, state: string, exposed_at: string, reference: string,
  *   reference_hash: string, decision_id: string}} InboxEntry
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
@@ -74,7 +74,7 @@ function explainNetworkError(cause) {
 export class Client {
   #token;
 
-  /** @param {string} token */
+  /** @param {string} token is empty if a client certificate or a proxy identifies the user */
   constructor(token) {
     this.#token = token;
   }
@@ -90,7 +90,7 @@ export class Client {
       method: "POST",
       // Encoding keeps a token with characters that a header cannot hold from failing as a network error.
       headers: {
-        Authorization: `Bearer ${encodeURI(this.#token)}`,
+        ...(this.#token && { Authorization: `Bearer ${encodeURI(this.#token)}` }),
         "Content-Type": "application/json",
         // It applies only to ListBlocks, whose marks the page does not show.
         "Lace-Accept-Stale-Marks": "true",

@@ -40,9 +40,14 @@ export function describeDecision({ state, overdue, verdicts, awaited_names }, om
 
 /** @param {Decision} decision */
 function createCells(decision) {
-  const { id, proposer_name } = decision;
+  const { id, proposer_name, kind } = decision;
   return [
-    createBlockLink(id, `${proposer_name} #${formatNumber(parseBlockId(id).sequence)}`),
+    createElement(
+      "div",
+      { class: "names" },
+      createBlockLink(id, `${proposer_name} #${formatNumber(parseBlockId(id).sequence)}`),
+      ...(kind ? [createElement("span", { class: "muted" }, kind)] : []),
+    ),
     // Any member may answer a proposal without a rule. Finding those answers reads its terms, so a list omits them.
     ...describeDecision(decision, !decision.rule),
   ];

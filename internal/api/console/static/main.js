@@ -5,10 +5,12 @@ import { Dashboard } from "./dashboard.js";
 import { formatBlockAddress, getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
 import { renderFailure } from "./panels.js";
+import { finishSignOn, loadProvider, startSignOn } from "./single_sign_on.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const TOKEN_KEY = "token";
 const SIGN_OUT_REASON_KEY = "signOutReason";
+const SIGNED_ON_KEY = "signedOn";
 
 /**
  * Reloading removes the token and everything that was read with it from the page.
@@ -27,6 +29,30 @@ function showSignIn(message) {
   getElement("sign-in-error").textContent = message;
   getElement("sign-in").hidden = false;
   getElement("token").focus();
+  void loadProvider().then((provider) => {
+    getElement("sign-on").hidden = !provider;
+  });
+}
+
+async function signOn() {
+  const provider = await loadProvider();
+  if (!provider) {
+    throw new Error("the node does not offer single sign-on");
+  }
+  sessionStorage.removeItem(TOKEN_KEY);
+  await startSignOn(provider);
+}
+
+/**
+ * The provider's session usually outlasts an access token, and then gives the next one without a prompt.
+ * @param {unknown} error
+ */
+async function handleRefusal(error) {
+  if (sessionStorage.getItem(SIGNED_ON_KEY) && formatError(error).endsWith("has expired")) {
+    await signOn().catch((failure) => signOut(formatError(failure)));
+  } else {
+    signOut(formatError(error));
+  }
 }
 
 /** @param {Dashboard} dashboard */
@@ -130,22 +156,31 @@ async function signIn(token) {
   const dashboard = new Dashboard(client, status);
   addEventListeners(dashboard);
   showAddressedBlock(dashboard);
-  await runRefreshLoop(dashboard).catch((error) => signOut(formatError(error)));
+  await runRefreshLoop(dashboard).catch(handleRefusal);
 }
 
 getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
+  sessionStorage.removeItem(SIGNED_ON_KEY);
   void signIn(getInput("token").value.trim());
 });
+getElement("use-certificate").addEventListener("click", () => void signIn(""));
+getElement("sign-on").addEventListener("click", () => void signOn().catch((error) => showSignIn(formatError(error))));
 
+const accessToken = await finishSignOn().catch((error) =>
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, formatError(error)),
+);
+if (accessToken) {
+  sessionStorage.setItem(SIGNED_ON_KEY, "true");
+}
 const parameters = new URLSearchParams(location.hash.slice(1));
 const initialBlock = parameters.get("block");
-const initialToken = parameters.get(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY);
+const initialToken = accessToken ?? parameters.get(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY);
 const signOutReason = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
 sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
 history.replaceState(null, "", location.pathname + (initialBlock ? formatBlockAddress(initialBlock) : ""));
-if (initialToken) {
+if (initialToken !== null) {
   void signIn(initialToken);
 } else {
   showSignIn(signOutReason);
