@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -164,7 +165,8 @@ func (o *organization) proposeKind(kind, terms string, party *organization, part
 		Rule:   &lacev1.Rule{Parties: []string{party.Name}}, Parts: parts,
 	})
 	requireNoError(o.t, err)
-	party.waitForBlock(o.t, response.GetReceipt().GetId())
+	request := &lacev1.GetBlockRequest{Id: response.GetReceipt().GetId(), Wait: durationpb.New(testTimeout)}
+	requireNoError(o.t, getError(party.api.GetBlock(newContext(o.t), request)))
 	return &lacev1.Proposal{Id: response.GetReceipt().GetId(), Disclosure: response.GetDisclosure()}
 }
 
