@@ -27,13 +27,28 @@ off the yields of the stored states, whose steps take half of the core for 0.3 s
 | All but the last change | 960; 664; 386 | 1,117; 825; 467 | 0.91; 0.93; 0.92 | 39; 106; 21 |
 | **One P** | 328; 266; 397 | 378; 293; 485 | 0.85; 0.78; 0.90 | 18; 1; 12 |
 
-So the goal holds in one run of three, the one whose host left it its cores. The host also favored the last row, so the table overstates
+So the goal held in one run of three, the one whose host left it its cores. The host also favored the last row, so the table overstates
 its gain. Locally at 2,800 decisions/s, one P gave 293, 330 and 273 ms against 327, 316 and 304.
+
+Then came the [stream of calls](call-stream.md), whose entry has the parts' own gains, and the [signature tables](signature-tables.md). On a 32-core VM whose host
+withheld nothing, alternately, with `mixed-peak.json` running beside the others on its own cores and the same disk:
+
+| | `390d714a` | `a8c1ff21` |
+|---|---|---|
+| `decision-pair.json`: visibility p99, ms | 368; 325; 301 | 226; 235; 241 |
+| Of the two organizations' blocks | 472; 388; 354 | 249; 263; 270 |
+| Busiest node, cores | 0.83; 0.81; 0.84 | 0.67; 0.69; 0.69 |
+| `many-feeds.json`: watch p99, ms | 110; 290; 555 | 48; 61; 91 |
+| Its node, cores | 0.88; 0.94; 0.94 | 0.83; 0.84; 0.88 |
+| `mixed-peak.json`: busiest node, cores | 0.39; 0.42; 0.46 | 0.346; 0.341; 0.365 |
+| Acknowledgement p99, ms | 372; 288; 347 | 165; 171; 166 |
+| Erasure p99 | 290; 300; 374 | 222; 215; 197 |
+| Read p99 | 90; 142; 108 | 58; 62; 46 |
 
 ## What stands in the way
 
-The profile is flat. Of a node's time, foreign blocks take about a quarter, the handlers a sixth, the own chain's loop a sixth, HTTP/2 an
-eighth, and the stored states and the index a sixth. A call per verdict is the largest avoidable cost: appends share a stream and its batches.
+The profile is flat. Of a node's time, foreign blocks take about a quarter, the handlers a fifth, the own chain's loop a sixth, and the stored
+states and the index a sixth. All three nodes store every decision's state, at about 50 µs each, so that part does not fall with spreading.
 
 ## Tried and dropped
 
@@ -62,3 +77,24 @@ eighth, and the stored states and the index a sixth. A call per verdict is the l
 
 An earlier run, with the profiler on, had 151 ms for erasures and 115 for acknowledgements. Its followers took 0.29 core. `Erase` is 1% of the leader's
 profile; the difference is mostly that of its 1,650 appends/s, and a fifth of it is the receipts' signatures.
+
+Once ticks let a slow node's appends pass (`44304dab`), the latencies hold on tmpfs: p99s of 68 to 74 ms for acknowledgements and 79 to 83 for erasures in five runs of 28 to 40 s.
+The CPU time does not. On a machine with all cores busy the leader takes 0.39 to 0.43 core, which is about a fifth more than on an idle one:
+
+| Part of the leader | Cores |
+|---|---|
+| Foreign blocks, as at a follower; the second entry is 0.02 of it | 0.17 |
+| The own chain's loop and its writes | 0.10 |
+| Receipts' signatures | 0.03 |
+| The stream of appends, with HTTP/2 | 0.03 |
+| The API's share of erasures, the frontier watch and hedged reads | 0.03 |
+| The index and the scrub; the runtime | 0.02; 0.02 |
+
+Switching the erasures off and on within a run shows 0.02 to 0.04 core for all of their 85 per second, [which three attempts did not lower](call-stream.md#tried-and-dropped).
+The client used to read at its first node, which in one run of three is the leader: that took 0.02 core there, and now goes to a follower. My first version
+moved the reads back to the leader whenever it won a hedge, which with stalling followers was half of the time.
+
+The adaptive speed spends nothing here. All runs had 42 to 45 ticks and 3,570 ranges per second, which is speed 1, also on idle cores at 0.3 of the load.
+
+`uneven-165.json`, with two real organizations on four cores and all their nodes stopped for 45% of the time, broke no promise: no node was over 2.2 s behind outside
+the partition, and all 6,029 erasures completed within 1.1 s.

@@ -14,7 +14,11 @@ import (
 	"github.com/salvora/blocklace/decision"
 )
 
-var otherHistoryCount = flag.Int("other-history", 100_000, "records that organization 1 appends before the inbox is timed")
+var otherHistoryCount = flag.Int(
+	"other-history",
+	100_000,
+	"records that organization 1 appends before the inbox is timed",
+)
 
 // tradePair is one trade, as organizations 0 and 1 submit it.
 type tradePair struct{ own, other *lacev1.SubmitTradeRequest }
@@ -59,7 +63,13 @@ func newInboxFeatures(own, other *client.Client, writeFile func([]byte) string, 
 		time.Sleep(3 * time.Second)
 	}
 	listFlags := func(trade *lacev1.Trade) []any {
-		return []any{"--counterparty=org-1", "--trade-reference", trade.GetReference(), "--terms", writeFile(trade.GetTerms())}
+		return []any{
+			"--counterparty=org-1",
+			"--trade-reference",
+			trade.GetReference(),
+			"--terms",
+			writeFile(trade.GetTerms()),
+		}
 	}
 	// submit times the step that follows stepCount others, the last of which is that of organization 1.
 	submit := func(stepCount int, expected lacev1.TradeState) func(int) trial {
@@ -130,7 +140,15 @@ func newInboxFeatures(own, other *client.Client, writeFile func([]byte) string, 
 			request := newKindRequest(scale)
 			return trial{
 				func(s service) { must(countExportBytes(ctx, s, request)) },
-				[]any{"export", "--first=3", "--last", request.GetLastSequence(), "--kind=rare", "--parts=payload", "--other-metadata"},
+				[]any{
+					"export",
+					"--first=3",
+					"--last",
+					request.GetLastSequence(),
+					"--kind=rare",
+					"--parts=payload",
+					"--other-metadata",
+				},
 			}
 		}},
 		{"Inbox: Verify 1,000 as complete", func(scale int) trial {

@@ -117,7 +117,8 @@ func (n *node) isCofounder(c claim) bool {
 }
 
 func (n *node) isFoundingDue() bool {
-	return n.nonce != 0 || slices.ContainsFunc(n.claims[:], func(c claim) bool { return n.isSameCluster(c) && c.nonce != 0 })
+	return n.nonce != 0 ||
+		slices.ContainsFunc(n.claims[:], func(c claim) bool { return n.isSameCluster(c) && c.nonce != 0 })
 }
 
 func (m *search) mayFound(n *node, x int) bool {
@@ -242,7 +243,8 @@ func (m *search) startNode(s state, x int) {
 				badCount++
 			}
 		}
-		if action == "restart" || badCount < 3 && (badCount < 2 || !isRolledBack || m.variant == "a rollback beside a lost disk") {
+		if action == "restart" ||
+			badCount < 3 && (badCount < 2 || !isRolledBack || m.variant == "a rollback beside a lost disk") {
 			m.visit(next, true, action, x, x)
 		}
 	}
@@ -301,7 +303,8 @@ func (n *node) isSurvivor(x int) bool {
 		return c.isValid && !isListed &&
 			(!c.hasCluster() || c.id < n.id || c.id == n.id && c.state == joining && n.state != joining)
 	}
-	return n.state != empty && isBehind(first, x+1) && isBehind(second, x+2) && (!first.hasCluster() || !second.hasCluster())
+	return n.state != empty && isBehind(first, x+1) && isBehind(second, x+2) &&
+		(!first.hasCluster() || !second.hasCluster())
 }
 
 func (m *search) commit(s state, x, y int) {
