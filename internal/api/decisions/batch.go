@@ -242,19 +242,24 @@ type candidate struct {
 
 // updateRows runs the lookups, and stores their rows as of the position.
 func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup) error {
-	for part := range slices.Chunk(lookups, rowsPerYield) {
+	partLength := rowsPerYield
+	if slices.ContainsFunc(lookups, b.finder.isArchived) { // Each part then waits for several requests.
+		partLength = maxStepRecords
+	}
+	for part := range slices.Chunk(lookups, partLength) {
 		// The tags are awaited before they are looked up, so that no verdict falls between the two.
 		for _, l := range part {
 			b.matcher.replaceExpected(l.row.record.Sequence, nil, l.listTagBits())
 		}
 		err := b.finder.runLookups(ctx, part)
 		for i := 0; i < len(part) && err == nil; i++ {
-			err = b.storeRow(stored, part[i])
+			if err = b.storeRow(stored, part[i]); i%rowsPerYield == 0 {
+				yield.ToPoller()
+			}
 		}
 		if err != nil {
 			return err
 		}
-		yield.ToPoller()
 	}
 	return nil
 }

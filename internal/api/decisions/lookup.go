@@ -28,6 +28,24 @@ func (l lookup) listTagBits() []uint64 {
 	return tags
 }
 
+// findArchivedStarts joins the requests for the archived proposals among lookups, as in a rebuild.
+func (f *finder) findArchivedStarts(lookups []lookup) map[refindex.Search]refindex.Position {
+	var searches []refindex.Search
+	for _, l := range lookups {
+		for i := 0; len(lookups) > 1 && i < len(l.keys) && f.isArchived(l); i++ {
+			searches = append(searches, refindex.Search{Origin: l.row.proposal.ID, Creator: l.keys[i].GetMember()})
+		}
+	}
+	if len(searches) == 0 {
+		return nil
+	}
+	return f.index.FindArchivedStarts(slices.Compact(searches))
+}
+
+func (f *finder) isArchived(l lookup) bool {
+	return len(l.keys) > 0 && f.view.IsBelowFloor(l.row.proposal.ID.Creator, l.row.proposal.ID.Sequence)
+}
+
 // query is the parts of lookups that start at one position.
 type query struct {
 	lookups []lookup
@@ -36,13 +54,17 @@ type query struct {
 
 // runLookups adds the answers that it finds to the rows.
 func (f *finder) runLookups(ctx context.Context, lookups []lookup) error {
+	archivedStarts := f.findArchivedStarts(lookups)
 	queries, rows := map[refindex.Position]*query{}, map[refindex.Key]*row{}
 	for _, l := range lookups {
 		var current *query
 		for i, key := range l.keys {
 			previous := current
 			if i == 0 || key.GetMember() != l.keys[i-1].GetMember() {
-				start := f.findStart(l.row.proposal, key.GetMember(), refindex.Position{})
+				start, isFound := archivedStarts[refindex.Search{Origin: l.row.proposal.ID, Creator: key.GetMember()}]
+				if !isFound {
+					start = f.findStart(l.row.proposal, key.GetMember(), refindex.Position{})
+				}
 				if queries[start] == nil {
 					queries[start] = &query{}
 				}

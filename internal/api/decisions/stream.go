@@ -92,7 +92,11 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 
 // listMissing returns the heads of position that the node does not hold.
 func (s *Service) listMissing(position *Position) (missing []block.ID, err error) {
-	for _, head := range position.listHeads() {
+	heads := position.listHeads()
+	if err := s.view.PrefetchHashes(heads); err != nil {
+		return nil, err
+	}
+	for _, head := range heads {
 		isHeld := head.Sequence <= s.view.Head(head.Creator).Sequence
 		if head.Hash != (block.Hash{}) {
 			if isHeld, err = s.view.Contains(head); err != nil {

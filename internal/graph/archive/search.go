@@ -61,7 +61,8 @@ func (r Reader) FindKeys(
 	}
 	slices.Sort(s.fingerprints)
 	var serials []uint32
-	for serial := from.GetSerial(); serial > 0 && serial <= lastSerial && len(serials) < searchedSegmentCount; serial++ {
+	// A segment takes fewer requests than a key does in the merged runs.
+	for serial := from.GetSerial(); serial > 0 && serial <= lastSerial && len(serials) < max(len(keys), searchedSegmentCount); serial++ {
 		serials = append(serials, serial)
 	}
 	for isComplete := false; len(matches) == 0; {
