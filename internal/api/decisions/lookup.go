@@ -29,15 +29,12 @@ func (l lookup) listTagBits() []uint64 {
 }
 
 // findArchivedStarts joins the requests for the archived proposals among lookups, as in a rebuild.
-func (f *finder) findArchivedStarts(lookups []lookup) map[refindex.Search]refindex.Position {
+func (f *finder) findArchivedStarts(lookups []lookup) (map[refindex.Search]refindex.Position, error) {
 	var searches []refindex.Search
 	for _, l := range lookups {
 		for i := 0; len(lookups) > 1 && i < len(l.keys) && f.isArchived(l); i++ {
 			searches = append(searches, refindex.Search{Origin: l.row.proposal.ID, Creator: l.keys[i].GetMember()})
 		}
-	}
-	if len(searches) == 0 {
-		return nil
 	}
 	return f.index.FindArchivedStarts(slices.Compact(searches))
 }
@@ -54,7 +51,10 @@ type query struct {
 
 // runLookups adds the answers that it finds to the rows.
 func (f *finder) runLookups(ctx context.Context, lookups []lookup) error {
-	archivedStarts := f.findArchivedStarts(lookups)
+	archivedStarts, err := f.findArchivedStarts(lookups)
+	if err != nil {
+		return err
+	}
 	queries, rows := map[refindex.Position]*query{}, map[refindex.Key]*row{}
 	for _, l := range lookups {
 		var current *query

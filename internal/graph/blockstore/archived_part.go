@@ -75,6 +75,11 @@ func (p ArchivedPart) FindStart(creator block.MemberID, sequence uint64) (_ arch
 	return archive.GetPosition(serial, 0), true, err
 }
 
+// ComputeCoverage is that of archive.Reader.
+func (p ArchivedPart) ComputeCoverage(first, last uint32) (*archive.Coverage, error) {
+	return p.floor.reader.ComputeCoverage(first, min(last, p.floor.state.Serial))
+}
+
 // FindKeys is that of archive.Reader.
 func (p ArchivedPart) FindKeys(
 	ctx context.Context,

@@ -4,11 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/lru"
-	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
@@ -17,13 +14,8 @@ const (
 	maxWalkRangeCount = 2048
 	// cachedBoundCount (about 8 MiB) is enough for each of 300 proposers with 200 counterparties.
 	cachedBoundCount = 64 << 10
-	// A bound that is below the floor serves the next maxBoundLag blocks of its chain, for maxBoundAge. For archived
-	// blocks it serves a minute of the peak, since each read of a walk can be a request.
-	maxBoundLag, maxBoundAge, maxArchivedBoundLag = 256, 10 * time.Second, 8192
-	// maxWalkCount walks wait for the archive at once.
-	maxWalkCount = 64
-	// roundedSegmentCount segments share a result of FindArchivedStarts.
-	roundedSegmentCount = 16
+	// A bound that is below the floor serves the next maxBoundLag blocks of its chain, for maxBoundAge.
+	maxBoundLag, maxBoundAge = 256, 10 * time.Second
 )
 
 // FindStart returns a position that precedes each block of creator outside the causal past of origin, such as one with a
@@ -45,46 +37,6 @@ func (x *Index) FindStart(origin block.ID, creator block.MemberID, known Positio
 		return Position{b.local.generation, getArchivedOrdinal(from, 0)}
 	}
 	return b.local
-}
-
-// Search is the arguments of a call of FindStart.
-type Search struct {
-	Origin  block.ID
-	Creator block.MemberID
-}
-
-// FindArchivedStarts is FindStart for those of searches whose origins are archived. It makes concurrent requests, and
-// rounds the results down, so that many keys share a query.
-func (x *Index) FindArchivedStarts(searches []Search) map[Search]Position {
-	byCreator := map[block.MemberID][]Search{}
-	var origins []block.ID
-	for _, next := range searches {
-		if origin := next.Origin; x.options.View.IsBelowFloor(origin.Creator, origin.Sequence) {
-			origins, byCreator[origin.Creator] = append(origins, origin), append(byCreator[origin.Creator], next)
-		}
-	}
-	_ = x.options.View.WithArchivedHashCache().PrefetchHashes(origins) // The query meets an error again.
-	var walks errgroup.Group
-	var mutex sync.Mutex
-	starts := map[Search]Position{}
-	walks.SetLimit(maxWalkCount)
-	for _, chain := range byCreator {
-		walks.Go(func() error {
-			for _, next := range chain {
-				start := x.FindStart(next.Origin, next.Creator, Position{})
-				if at, _ := splitOrdinal(start.ordinal); at > 0 {
-					serial := max(at.GetSerial()/roundedSegmentCount*roundedSegmentCount, 1)
-					start.ordinal = getArchivedOrdinal(archive.GetPosition(serial, 0), 0)
-				}
-				mutex.Lock()
-				starts[next] = start
-				mutex.Unlock()
-			}
-			return nil
-		})
-	}
-	_ = walks.Wait()
-	return starts
 }
 
 // pastFinder follows pointers back from a block. It ignores creators with forks. It is safe for concurrent use.
@@ -114,14 +66,14 @@ func (f *pastFinder) findBound(archived blockstore.ArchivedPart, origin block.ID
 	if creator == origin.Creator {
 		return origin.Sequence
 	}
-	isArchived := origin.Sequence <= archived.GetHighestSequence(origin.Creator)
+	if origin.Sequence <= archived.GetHighestSequence(origin.Creator) { // A walk would take more requests than the search.
+		return 0
+	}
 	f.mutex.Lock()
 	cached, isCached := f.bounds.Get(chainPair{origin.Creator, creator})
 	f.mutex.Unlock()
-	if lag := origin.Sequence - cached.sourceSequence; isCached && cached.sourceSequence <= origin.Sequence &&
-		(cached.targetSequence >= sufficient ||
-			lag <= maxBoundLag && time.Since(cached.foundAt) < maxBoundAge ||
-			lag <= maxArchivedBoundLag && isArchived) {
+	if isCached && cached.sourceSequence <= origin.Sequence && (cached.targetSequence >= sufficient ||
+		origin.Sequence-cached.sourceSequence <= maxBoundLag && time.Since(cached.foundAt) < maxBoundAge) {
 		return cached.targetSequence
 	}
 	reached := f.walk(archived, origin, creator)
@@ -139,7 +91,7 @@ func (f *pastFinder) findBound(archived blockstore.ArchivedPart, origin block.ID
 }
 
 // walk returns the highest sequences that a breadth-first search from origin meets until it has one of creator. It reads
-// archived ranges only for an archived origin, and then only that chain's.
+// no archived range.
 func (f *pastFinder) walk(
 	archived blockstore.ArchivedPart,
 	origin block.ID,
@@ -148,12 +100,9 @@ func (f *pastFinder) walk(
 	isArchived := func(id block.ID) bool { return id.Sequence <= archived.GetHighestSequence(id.Creator) }
 	reached, queue := map[block.MemberID]uint64{creator: 0}, []block.ID{origin}
 	sufficient := archived.GetHighestSequence(creator)
-	if isArchived(origin) {
-		sufficient = 1
-	}
 	for count := 0; len(queue) > 0 && count < maxWalkRangeCount && reached[creator] < sufficient; queue = queue[1:] {
 		next := queue[0]
-		if next.Sequence == 0 || isArchived(next) && !isArchived(origin) || f.view.HasForks(next.Creator) {
+		if next.Sequence == 0 || isArchived(next) || f.view.HasForks(next.Creator) {
 			continue
 		}
 		stored, err := f.view.ReadRangeAt(next.Creator, next.Sequence)
@@ -162,10 +111,7 @@ func (f *pastFinder) walk(
 		}
 		for sequence, pointer := range stored.Pointers() {
 			if target := pointer.ID; sequence <= next.Sequence && target.Sequence > reached[target.Creator] {
-				// A tile has many ranges of one chain, so another chain would take more requests for each pointer.
-				if reached[target.Creator] = target.Sequence; !isArchived(origin) {
-					queue = append(queue, target)
-				}
+				reached[target.Creator], queue = target.Sequence, append(queue, target)
 			}
 		}
 		queue = append(queue, stored.ParentID())
