@@ -43,6 +43,9 @@ func (f *finder) isArchived(l lookup) bool {
 	return len(l.keys) > 0 && f.view.IsBelowFloor(l.row.proposal.ID.Creator, l.row.proposal.ID.Sequence)
 }
 
+// The archived tiles of prefetchedSourceCount verdicts fit the cache. A load meets any error of their reads again.
+const prefetchedSourceCount = 256
+
 // query is the parts of lookups that start at one position.
 type query struct {
 	lookups []lookup
@@ -98,7 +101,10 @@ func (f *finder) runQuery(
 		if remainingCount -= len(page.Sources); remainingCount < 0 {
 			return f.runCachedLookups(ctx, q.lookups)
 		}
-		for _, source := range page.Sources {
+		for index, source := range page.Sources {
+			if index%prefetchedSourceCount == 0 {
+				_ = f.view.PrefetchHashes(page.Sources[index:min(index+prefetchedSourceCount, len(page.Sources))])
+			}
 			stored, err := f.loader.load(source)
 			for i := 0; err == nil && i < len(stored.Header.Tags); i++ {
 				if answered := rows[refindex.GetTagKey(source.Creator, &stored.Header.Tags[i])]; answered != nil {
