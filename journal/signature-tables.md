@@ -25,7 +25,8 @@ multiplication that is 6 to 8 µs, beside 134 cache lines from memory and 1.5 µ
 | 8, 13 | 384 | 14.7 | 11.9 |
 
 With **four limbs**, 6 and 11 bits took 12.8 to 13.9 µs against 20.4 to 23.3 in `BenchmarkVerify` (four runs, 300 keys). On one-core VMs they took signatures from 91 to
-66 ms per second, nearly all of it arithmetic. So the product has 12 bits for the base point, and the widest window of 6 to 8 bits with which all members fit 72 MiB.
+66 ms per second, nearly all of it arithmetic. So the product has 12 bits for the base point, and 7 for the keys, or 6 if the members would not fit 72 MiB.
+With 8 bits, 495 VMs spent 18 ms per second on building tables between their 5th and 15th second under load, to save 4 from then on.
 
 - **Three field operations are our own Go code.** The library's arithmetic gave only half of the gain. Everything else, the tables' contents and the final
   comparison included, is the library's. An error in them would reject a valid signature, which the batch equation then accepts. It could accept an invalid one only if a signer

@@ -66,6 +66,24 @@ A first profile blamed packs. The timeline showed other things:
 **Rejected: deferring the verification** ([patch](experiments/stalling-nodes/deferred-verification.patch)). A slow node kept ranges that could not commit yet unverified, to merge them in a later step. At 20% it saved
 a tenth of the signatures and no time (mean 352 against 345 ms), and at 12% it still did not keep up. Its gain lies between 13 and 17%, where packs serve.
 
+## On 495 VMs
+
+`df1ed4b3`, on a slower set than before, with the changes of the append path and the hedges; p50 / p99 in ms, one run per figure.
+
+| | Last organization | Last node | Node, CPU ms/s |
+|---|---|---|---|
+| Relay | 181 / 296; 204 / 338 | 205 / 525; 254 / 608 | 162 |
+| `e5fe6420` | 354 / 577 | 646 / 1,292 | 350 |
+| New | 205 / 376; 276 / 1,868 | 366 / 660; 880 / 3,141 | 298; 301 |
+| New, with two entries | 189 / 306; 202 / 334 | 384 / 712; 593 / 1,286 | 306; 306 |
+
+The last nodes had lost 40 to 55% of their time, and were idle for 5 to 13%: they are saturated, with 210 to 250 ms per second for the node and 140 to 190 for the kernel and the tunnel.
+On the path to them, 89 ms still go from the read to the verification, 55 to hops between siblings and 67 to the fsync.
+
+**In the second run a slow node delayed its whole organization for 10 s.** It had lost 66% of its time and took packs, and its healthy siblings carried only 1,600 of 2,700 ranges per second. The code
+allowed this: a slow node hedged its fetch at a peer, and siblings suspend their subscriptions while one of them receives a backlog from outside. Now a slow node fetches only from a sibling that is ahead and serves, and a node
+does not suspend for a sibling that is behind it. That cause is inferred; the run had no debug log, and one node at 7% of a core did not reproduce it. A slow node also takes one copy of each range instead of two.
+
 ## Wrong guesses
 
 - That a slow node should tick less often. It should tick as soon as it runs, because it will soon be stopped again.

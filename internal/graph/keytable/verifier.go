@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// A signature takes 22 entries of the base point's table (4 MiB), and 43 to 32 of its key's (129 to 384 KiB).
+	// A signature takes 22 entries of the base point's table (4 MiB), and 43 or 37 of its key's (129 or 222 KiB).
 	baseWindowBits                     = 12
-	minKeyWindowBits, maxKeyWindowBits = 6, 8
+	minKeyWindowBits, maxKeyWindowBits = 6, 7
 	// maxTableBytes bounds the tables of all keys.
 	maxTableBytes = 72 << 20
 	// minValidCount signatures precede a key's table.

@@ -153,3 +153,19 @@ func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestPacksOfASiblingThatIsBehindDoNotSuspendTheNode(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3, 1)
+	healthy, behind := m.getNode(0, 0), m.getNode(0, 1)
+	behind.SetIngestPaused(true)
+	m.runHeavyLoad(time.Second)
+	for _, open := range healthy.links.open {
+		if open.link.Peer() == behind.peer {
+			open.source.State.IsFetchingBacklog, open.source.State.IsReceivingBacklog = true, true
+		}
+	}
+	if m.runHeavyLoad(time.Second); healthy.table.IsLiveSuspended() {
+		t.Error("the node has suspended its subscriptions")
+	}
+}

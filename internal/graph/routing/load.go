@@ -192,8 +192,11 @@ func (t *Table) updateActiveCreatorCount() {
 // after a congestion, since its line may carry only one.
 const singleEntryAfterBacklog, singleEntryAfterCongestion = 3 * time.Second, 10 * time.Minute
 
+// singleCopyDelay, in milliseconds, is the own delay from which a second copy costs a node more time than it saves.
+const singleCopyDelay = 40
+
 func (l *load) canCarryTwoCopies(now time.Time) bool {
-	return !l.isLagging && now.Sub(l.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
+	return !l.isLagging && l.ownDelay < singleCopyDelay && now.Sub(l.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
 		now.Sub(l.congestedAt).Abs() >= singleEntryAfterCongestion
 }
 

@@ -48,6 +48,9 @@ func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
 		}
 	}
 	const slowDelay = starvedDelay / 4 * time.Millisecond
+	f.AddCreators([]block.MemberID{{3}})
+	f.receive("parent", &wire.Members{IDs: []block.MemberID{{3}}})
+	f.receive("parent", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: 2, Increase: 1e6}}}) // a flood
 	f.advertise("parent", MaxLiveGap/3+1)
 	runWithDelay(slowDelay, time.Second)
 	f.expectSubscriptions("parent")

@@ -7,7 +7,7 @@ import (
 
 const (
 	// starvedDelay, in milliseconds, is an own delay that takes several long ticks in a row. Packs shorten the ticks, so
-	// beside a backlog, starvedBacklogDelay is enough.
+	// during a catch-up, starvedBacklogDelay is enough.
 	starvedDelay, starvedBacklogDelay = 240, 40
 	// starvationRetention spans several fetches.
 	starvationRetention = 1500 * time.Millisecond
@@ -26,14 +26,17 @@ func (t *Table) IsStarved() bool { return t.load.starvation.isActive }
 func (s *starvation) update(t *Table, now time.Time) {
 	delay := t.load.ownDelay
 	s.isActive = delay > 0 && now.Sub(s.seenAt).Abs() < starvationRetention
-	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.load.hasBacklog ||
+	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.load.hasBacklog && t.load.isLiveSuspended ||
 		s.isActive && isBehindBy(t.neighbors, t.getLiveGap()/3) {
 		s.seenAt, s.isActive = now, true
 	}
 }
 
-// isBehindBy reports whether a sibling or most peers lead by over blockCount. Standby links advertise too seldom for that.
+// isBehindBy reports whether a sibling or most peers lead by over blockCount, apart from one creator, which may flood.
+// Standby links advertise too seldom for that.
 func isBehindBy(neighbors []*Neighbor, blockCount uint64) bool {
 	current := slices.DeleteFunc(slices.Clone(neighbors), func(neighbor *Neighbor) bool { return neighbor.isStandby })
-	return isTrueOfSiblingOrMostPeers(current, func(neighbor *Neighbor) bool { return neighbor.Lead() > blockCount })
+	return isTrueOfSiblingOrMostPeers(current, func(neighbor *Neighbor) bool {
+		return neighbor.Lead()-neighbor.FindLargestCreatorLead() > blockCount
+	})
 }
