@@ -14,7 +14,7 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 | The calls | One `SubmitTrade` that takes the next step | Both sides always propose: five blocks. Verdicts without a call: a node would commit what the books have withdrawn |
 | Crossing proposals | The higher ID cancels; after 30 s either does | Only the higher ID: it may have lost the key |
 | The address | One AES block of the metadata's digest, 44 ns per pair of keys | HMAC: 0.73 µs for four pairs in the prototype, so 0.011 core at the peak. A counter: one lost record breaks it. A hash of the reference: it links the two proposals of a crossing |
-| The party needs the metadata's digest | A second tag, which cost the prototype 0.017 core in the index | Deriving the metadata: the tag would have to carry `recorded_at` |
+| The party needs the metadata's digest | A second tag, which every node indexes | Deriving the metadata: the tag would have to carry `recorded_at` |
 | Guessable references | Refused | Protecting them needs a key that forgets one trade, which the standard library lacks |
 | The kind and reference in the terms | A prefix without a flag, so earlier verifiers still read the rule | A new version of the envelope |
 | The private key | The payload of an own record, so replication, backups and erasure apply | A file on each node |
