@@ -61,7 +61,9 @@ A first profile blamed packs. The timeline showed other things:
 5. The first packs of each fetch had 4,500 blocks and 300 signatures, and fetches back to back shrank until signatures filled the time, with a queue of packs at each sibling. A starved node
    now asks for one pack per fetch, pauses for half of the fetch's time, and keeps the role meanwhile. The longest visibility in packs fell from 2.4 to 2.9 s to 1.8 to 2.1.
 6. **A sibling's socket had 128 KiB**, since the kernel sizes it for the round trip. Two throttled nodes then transferred only while both ran: 8 MB stood in the sender's queue, and the siblings idled through a catch-up.
-7. Building 300 signature tables took a quarter of the node's time in the first seconds. A table now takes a third as long, and is built in proportion to the signatures.
+7. Between two relayed packs lie a few own ranges. Each such part took a job, and so several turns of the entry's busy loop, per sibling. The selection now builds them: at 9% of a core,
+   the catch-up took 9.0 s instead of 9.6 (one run each).
+8. Building 300 signature tables took a quarter of the node's time in the first seconds. A table now takes a third as long, and is built in proportion to the signatures.
 
 **Rejected: deferring the verification** ([patch](experiments/stalling-nodes/deferred-verification.patch)). A slow node kept ranges that could not commit yet unverified, to merge them in a later step. At 20% it saved
 a tenth of the signatures and no time (mean 352 against 345 ms), and at 12% it still did not keep up. Its gain lies between 13 and 17%, where packs serve.

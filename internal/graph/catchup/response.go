@@ -61,7 +61,7 @@ type packFrame struct {
 	endsPack bool
 }
 
-// selectParts cuts up to count parts from the scan. It runs off the loop.
+// selectParts cuts up to count parts from the scan, besides tiny ones. It runs off the loop.
 func (s *Server) selectParts(
 	current *response,
 	heldSequences map[block.MemberID]uint64,
@@ -74,10 +74,10 @@ func (s *Server) selectParts(
 		}
 	}
 	current.scanner.OmitMainThrough(heldSequences)
-	for len(parts) < count {
+	for count > 0 {
 		// A part is either one group whose pack is cached, or groups without one.
 		var relayed []byte
-		budget, isFirst := pack.NewBudget(targetBytes), true
+		budget, isFirst, byteCount := pack.NewBudget(targetBytes), true, 0
 		scanner, err := current.scanner.Split(func(group blockstore.GroupSummary) bool {
 			if group.Position >= endPosition {
 				return false
@@ -88,7 +88,11 @@ func (s *Server) selectParts(
 			} else if relayed != nil || cached != nil {
 				return false
 			}
-			return budget.Accept(group)
+			if !budget.Accept(group) {
+				return false
+			}
+			byteCount += group.RangeBytes
+			return true
 		})
 		if err != nil {
 			return parts, err
@@ -97,10 +101,16 @@ func (s *Server) selectParts(
 			return parts, io.EOF
 		}
 		selected := &part{scanner: scanner}
-		if relayed != nil {
+		switch {
+		case relayed != nil:
 			selected = &part{isBuilt: true, frames: splitPack(current.link.Version(), current.request.FetchID, relayed)}
+		case !current.request.IsMainOnly && byteCount < minPackTargetBytes/2:
+			// Own ranges lie between the packs of a backlog. A job for them would delay each pack by a busy loop's turns.
+			selected = &part{isBuilt: true}
+			selected.frames, selected.err = s.buildFrames(scanner, current.link.Version(), current.request.FetchID)
+			count++
 		}
-		parts = append(parts, selected)
+		parts, count = append(parts, selected), count-1
 	}
 	return parts, nil
 }
