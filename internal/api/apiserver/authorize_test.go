@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // callOverGRPC sends an empty request to a method and returns the error of its first response.
@@ -70,6 +72,22 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 			f.expectCode("SubmitTrade without the right append", err, connect.CodePermissionDenied)
 		} else if connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" && name != "GetDecision" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
+		}
+	}
+}
+
+func TestLimitedTokenIsRefusedUnlessThePolicyHasARuleForKinds(t *testing.T) {
+	secret, token := auth.GenerateToken("limited", auth.ReadHeaders)
+	token.Kinds = []string{"settlement"}
+	session := testnetwork.Must(auth.NewAuthenticator([]auth.Token{token})).NewSession("Bearer "+secret, nil)
+	ctx := context.WithValue(t.Context(), sessionKey{}, session)
+	for required, isRefused := range map[policy]bool{
+		{right: auth.ReadHeaders}:                         true,
+		{acceptsAnyToken: true}:                           true,
+		{right: auth.ReadHeaders, kinds: kindsIrrelevant}: false,
+	} {
+		if err := new(backend).checkAccess(ctx, required); (err != nil) != isRefused {
+			t.Errorf("policy %+v: error is %v, expected a refusal: %t", required, err, isRefused)
 		}
 	}
 }

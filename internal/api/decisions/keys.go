@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/salvora/blocklace/block"
@@ -46,10 +47,13 @@ type KeptRecord struct {
 
 // FindRecord returns the own record that keeps the terms of proposal.
 func (s *Service) FindRecord(ctx context.Context, proposal *decision.Proposal) (KeptRecord, error) {
-	if own, err := s.FindOwnRecord(ctx, proposal.ID); own.Kind != nil || err != nil {
+	own, err := s.FindOwnRecord(ctx, proposal.ID)
+	if own.ID.Sequence != 0 || err != nil {
 		return own, err
 	}
-	return s.findCopy(ctx, proposal)
+	kept, err := s.findCopy(ctx, proposal)
+	kept.Kind = cmp.Or(kept.Kind, own.Kind)
+	return kept, err
 }
 
 // FindOwnRecord returns the record of block id, if that is an own one.

@@ -43,6 +43,8 @@ func TestLimitedTokenLearnsNothingOfOtherKinds(t *testing.T) {
 	k.checkWatch()
 	k.checkKeys()
 	k.checkVerdicts()
+	k.checkSubjectsOfAPeriod()
+	k.checkLargestTerms()
 	k.checkChangeOfKinds()
 }
 
@@ -279,6 +281,37 @@ func (k kindTest) checkVerdicts() {
 	file := runLace(k.T, "--profile", saveProfile(k.T, k.profile), "export", next.GetId(), "--parts", "terms")
 	if !strings.Contains(file, commit.GetId()) {
 		k.Errorf("the bundle does not open the commit %s", commit.GetId())
+	}
+}
+
+// checkSubjectsOfAPeriod exports a verdict of an allowed kind, whose proposal has another.
+func (k kindTest) checkSubjectsOfAPeriod() {
+	ctx := newContext(k.T)
+	verdict := testnetwork.Must(k.own.api.Cancel(ctx, k.hidden.own.GetId(), &lacev1.AppendRequest{Kind: settlementKind}))
+	sequence := testnetwork.Must(block.ParseID(verdict.GetId())).Sequence
+	request := &lacev1.ExportRequest{
+		FirstSequence: sequence, LastSequence: sequence, Parts: &lacev1.Parts{Terms: true},
+		PeriodFrom: timestamppb.New(time.Unix(1, 0)), PeriodBefore: timestamppb.Now(),
+	}
+	for api, isExpected := range map[*client.Client]bool{k.own.api: true, k.limited: false} {
+		if bytes.Contains(testnetwork.Must(api.ExportBundle(ctx, request)), []byte(k.hidden.own.GetId())) != isExpected {
+			k.Errorf("the bundle opens the proposal: %t, expected %t", !isExpected, isExpected)
+		}
+	}
+}
+
+// checkLargestTerms reads more terms than a response or a page of records holds.
+func (k kindTest) checkLargestTerms() {
+	_, cursor := readChanges(k.T, k.limited, &lacev1.WatchDecisionsRequest{FromNow: true}, 0)
+	var expected []string
+	for _, letter := range "abcde" {
+		terms := strings.Repeat(string(letter), lacev1.MaxTermsBytes)
+		k.own.proposeKind(settlementKind, terms, k.other, nil)
+		expected = append(expected, "ADDED settlement AVAILABLE "+terms)
+	}
+	request := &lacev1.WatchDecisionsRequest{Cursor: cursor, IncludeTerms: true}
+	if changes, _ := readChanges(k.T, k.limited, request, len(expected)); !slices.Equal(changes, expected) {
+		k.Errorf("changes are %.40q, expected %.40q", changes, expected)
 	}
 }
 
