@@ -65,13 +65,20 @@ func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
 // HedgeLateNeighbors starts and ends hedges. Call it after reading every link. A node that is late itself, or that
 // hears from few neighbors in time, starts none: the missing frames are probably on its own machine or line.
 func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
-	lateBalance := 0
+	lateBalance, queuedSiblingCount := 0, 0
 	for _, neighbor := range t.neighbors {
+		if neighbor.isSibling && neighbor.queue.isForming(now) {
+			queuedSiblingCount++
+		}
 		if neighbor.measureLateness(now) > 0 {
 			lateBalance++
 		} else if neighbor.IsTicking() {
 			lateBalance--
 		}
+	}
+	// A full line delays its busiest links first, which are the siblings'.
+	if t.load.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) && t.hasSecondEntry {
+		t.SelectParents(now) // The second copies would otherwise fill the queues until the next maintenance.
 	}
 	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
 	isCongested := lateBalance > 1 || t.isQueueForming(now) || t.IsReadingLate()
@@ -163,7 +170,7 @@ func (n *Neighbor) recordFailover(now time.Time) {
 	}
 	n.table.FailoverCount++
 	for index := range n.table.creators {
-		if n.table.creators[index].parent == n {
+		if creator := &n.table.creators[index]; creator.parent == n || creator.secondParent == n {
 			n.routes[index].recordFailure(now)
 		}
 	}

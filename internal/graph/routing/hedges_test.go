@@ -97,6 +97,25 @@ func TestEachOfTwoEntriesHedgesOnlyItsOwnPeer(t *testing.T) {
 	f.expectSubscriptions("entry", "second entry", "third")
 }
 
+func TestSecondEntryEndsOnceBothSiblingsLinksHaveQueues(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addPeer("peer", 30)
+	for index, name := range []string{"first", "second"} {
+		f.addNeighbor(name, network.Peer{Member: selfID, NodeIndex: index + 1}, uint64(59+index*10))
+		f.receive(name, &wire.Clock{})
+	}
+	f.advance(100 * time.Millisecond)
+	f.receive("first", &wire.Clock{})
+	f.advance(200 * time.Millisecond)
+	f.expectSubscriptions("first", "peer")
+	f.receive("second", &wire.Clock{Milliseconds: 200})
+	f.advance(minLateLinksPeriod)
+	f.expectSubscriptions("first", "peer")
+	f.advance(10 * time.Millisecond)
+	f.expectSubscriptions("first")
+}
+
 func TestRoutesLeaveALinkWhoseFramesAllArriveLate(t *testing.T) {
 	f := newFixture(t)
 	f.addPeer("parent", 0)

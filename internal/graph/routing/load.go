@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -53,10 +54,11 @@ type load struct {
 	// backlogSeenAt is when the node last had a backlog or was overloaded.
 	backlogSeenAt time.Time
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
-	isLiveSuspended bool
-	fetches         Fetches
-	inflow          packInflow
-	congestedAt     time.Time
+	isLiveSuspended             bool
+	fetches                     Fetches
+	inflow                      packInflow
+	linksLateSince, lateLinksAt time.Time
+	congestedAt                 time.Time
 }
 
 // Fetches describes the transfers of packs into the organization.
@@ -188,15 +190,35 @@ func (t *Table) updateActiveCreatorCount() {
 	t.load.activeCreatorCount, t.load.recentCreatorCount = max(count, t.load.activeCreatorCount-1), 0
 }
 
-// A node takes one copy of each range for some time after a backlog, whose end the subscriptions replay, and for long
-// after a congestion, since its line may carry only one.
-const singleEntryAfterBacklog, singleEntryAfterCongestion = 3 * time.Second, 10 * time.Minute
+// A node takes one copy of each range for some time after a backlog, whose end the subscriptions replay, and when its
+// line may carry only one: from the first sign of that, and for long after a congestion.
+const (
+	singleEntryAfterBacklog    = 3 * time.Second
+	singleEntryAfterLateLinks  = 10 * time.Second
+	singleEntryAfterCongestion = 10 * time.Minute
+	// minLateLinksPeriod exceeds the time in which a machine that has stalled takes in its packets and the next Clock.
+	minLateLinksPeriod = 120 * time.Millisecond
+)
+
+// recordLateLinks takes whether most neighbors' frames are late, and reports whether that has lasted.
+func (l *load) recordLateLinks(areMostLate bool, now time.Time) (hasLasted bool) {
+	if !areMostLate {
+		l.linksLateSince = time.Time{}
+		return false
+	}
+	l.linksLateSince = cmp.Or(l.linksLateSince, now)
+	if hasLasted = now.Sub(l.linksLateSince) >= minLateLinksPeriod; hasLasted {
+		l.lateLinksAt = now
+	}
+	return hasLasted
+}
 
 // singleCopyDelay, in milliseconds, is the own delay from which a second copy costs a node more time than it saves.
 const singleCopyDelay = 40
 
 func (l *load) canCarryTwoCopies(now time.Time) bool {
 	return !l.isLagging && l.ownDelay < singleCopyDelay && now.Sub(l.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
+		now.Sub(l.lateLinksAt).Abs() >= singleEntryAfterLateLinks &&
 		now.Sub(l.congestedAt).Abs() >= singleEntryAfterCongestion
 }
 

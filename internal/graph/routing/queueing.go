@@ -68,6 +68,10 @@ func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
 	q.delay, q.sampledAt, q.isReportedDelayed = delay, now, clock.IsDelayed
 }
 
+func (q *linkQueue) isForming(now time.Time) bool {
+	return q.delay > formingQueueDelay && now.Sub(q.sampledAt).Abs() < queueSampleLifetime
+}
+
 // isDelayed reports that the samples have exceeded MaxQueueDelay for at least period.
 func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
 	return !q.delayedAt.IsZero() && q.sampledAt.Sub(q.delayedAt) >= period &&
@@ -132,9 +136,7 @@ func (t *Table) HasQueues(now time.Time) bool { return t.IsCongested(now) || t.i
 
 // isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
 func (t *Table) isQueueForming(now time.Time) bool {
-	isDelayed := func(neighbor *Neighbor) bool {
-		return neighbor.queue.delay > formingQueueDelay && now.Sub(neighbor.queue.sampledAt).Abs() < queueSampleLifetime
-	}
+	isDelayed := func(neighbor *Neighbor) bool { return neighbor.queue.isForming(now) }
 	delayedCount := 0
 	for _, neighbor := range t.neighbors {
 		if isDelayed(neighbor) {
