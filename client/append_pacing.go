@@ -8,7 +8,8 @@ import (
 const (
 	// A node pays far more for a batch than for a record. So from 500 records/s, where a short wait fills a batch, the
 	// interval between batches grows by intervalPerRecord for each further record of the last rateWindow, up to
-	// maxRateInterval. See journal/append-rounds.md and journal/append-path.md.
+	// maxRateInterval. A node that answers promptly has CPU time to spare, and gets half of that interval. See
+	// journal/append-rounds.md and journal/append-costs.md.
 	rateWindow         = 100 * time.Millisecond
 	unpacedRecordCount = 50
 	intervalPerRecord  = 100 * time.Microsecond
@@ -63,6 +64,7 @@ func (p *sendPacer) isComplete() bool {
 // getDelay returns how long the next batch still waits. isOverlapping reports that an earlier one is unanswered.
 func (p *sendPacer) getDelay(isOverlapping bool, now time.Time) time.Duration {
 	interval := min(time.Duration(p.previous.recordCount-unpacedRecordCount)*intervalPerRecord, maxRateInterval)
+	interval = min(interval, max(interval/2, p.excessTime))
 	if isOverlapping {
 		interval = max(interval, min(p.excessTime/2, maxOverlapInterval))
 	} else if p.isComplete() {

@@ -5,9 +5,10 @@ import (
 	"time"
 )
 
-// countBatches enqueues a record per gap for 2 s, at a node that answers at once, and counts the last second's batches.
-func countBatches(gap time.Duration) (batchCount int) {
-	var pacer sendPacer
+// countBatches enqueues a record per gap for 2 s, at a node that has had excessTime but now answers at once, and counts
+// the last second's batches.
+func countBatches(gap, excessTime time.Duration) (batchCount int) {
+	pacer := sendPacer{excessTime: excessTime}
 	start := time.Unix(1e9, 0)
 	pacer.recordEnqueue(100, start) // A peak that no later count reaches.
 	pacer.recordResults(100)
@@ -25,11 +26,14 @@ func countBatches(gap time.Duration) (batchCount int) {
 }
 
 func TestBatchesGrowWithTheRate(t *testing.T) {
-	if count := countBatches(2 * time.Millisecond); count != 500 {
+	if count := countBatches(2*time.Millisecond, maxRateInterval); count != 500 {
 		t.Errorf("500 records/s took %d batches/s, expected one each", count)
 	}
-	if count := countBatches(500 * time.Microsecond); count != 100 {
+	if count := countBatches(500*time.Microsecond, maxRateInterval); count != 100 {
 		t.Errorf("2,000 records/s took %d batches/s, expected 100", count)
+	}
+	if count := countBatches(500*time.Microsecond, 0); count != 200 {
+		t.Errorf("2,000 records/s took %d batches/s at a prompt node, expected 200", count)
 	}
 }
 

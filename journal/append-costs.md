@@ -83,7 +83,22 @@ and the rest to the other nodes. `hub-real-20000.json` on four cores that the si
 | The node with the least backlog, the leader counting 256 less | 20 / 101; 44 / 282 | 220; 352 |
 | **A follower, unless it has four times the leader's backlog** | 17 / 82; 30 / 228 | 219; 316 |
 
-The [keys](key-runs.md) no longer end that rate.
+The [keys](key-runs.md) no longer end that rate. Three runs of 220 s side by side on a quiet machine, on tmpfs, kept their leader. Their visibility p99 was 202 to 204 ms in the first minute and 198 to 202 in the
+last 40 s, and the acknowledgement's 56 to 72. The leader took 0.90 core and the followers 0.45, so with a prompt leader little is spread. The audit of the contents was cut short.
+
+## The workloads
+
+`5a8709f9` on a quiet 32-core VM, three runs; in the second the host withheld 2.5 cores. The last three workloads ran side by side on one disk.
+
+| Acknowledgement p99, ms | Limit | Runs |
+|---|---|---|
+| `latency-20` | 10 | **11.3, 22.8, 12.9** |
+| `members-1000` | 20 | **20.2, 24.4, 22.3** |
+| `leader-faults` | 30 | 20.2, 22.4, 22.0; it passes |
+| `mixed-peak` | 100 | 85, **132**, 84 |
+
+In `latency-20`, 60 nodes keep 20 cores busy, and an fsync of their one disk takes 1.4 ms. In `members-1000` the client held each batch for 7.4 ms, because of its 1,250 appends/s. A node that answers promptly now gets half of that hold.
+On one-core nodes the median fell from 13.4 and 14.0 ms to 12.1 and 11.6, with no visible change of the CPU time or the p99.
 
 ## The failover after a kill
 
