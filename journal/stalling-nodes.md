@@ -68,6 +68,23 @@ A first profile blamed packs. The timeline showed other things:
 **Rejected: deferring the verification** ([patch](experiments/stalling-nodes/deferred-verification.patch)). A slow node kept ranges that could not commit yet unverified, to merge them in a later step. At 20% it saved
 a tenth of the signatures and no time (mean 352 against 345 ms), and at 12% it still did not keep up. Its gain lies between 13 and 17%, where packs serve.
 
+## Together
+
+`390d714a` against `ba462256`, which has the other changes of the live path too, alternately, with one node at 27%:
+
+| Three runs each | Excess, ms | The last node's p99, ms | From read to verified, ms |
+|---|---|---|---|
+| Before | 78, 76, 82 | 347, 345, 382 | 38, 35, 35 |
+| After | 43, 40, 50 | 270, 264, 345 | 12, 12, 12 |
+
+| `starved-member.json`; limits in parentheses | Longest visibility before the partition, s (3) | Catch-up, s (10) | After it, s (3) |
+|---|---|---|---|
+| Organization 150 alone, on the shared machine, just before `7582aae0` | 2.1 | 7.3 | 2.2 |
+| Both organizations on four shared cores, `9c5f01b8` | 2.6 | 9.9 | 2.0 |
+| `7582aae0`, three runs at once on a 32-core VM | 1.7; 2.2; 2.7 | **15.9; 13.0; 18.0** | **6.7; 3.3; 5.7** |
+
+The last row was not reproduced: at 9% of a core, the shared machine still catches up in 9 to 10.5 s. The throttle probably leaves less there, and the three runs shared a disk and a host.
+
 ## On 495 VMs
 
 `df1ed4b3`, on a slower set than before, with the changes of the append path and the hedges; p50 / p99 in ms, one run per figure.
@@ -85,6 +102,14 @@ On the path to them, 89 ms still go from the read to the verification, 55 to hop
 **In the second run a slow node delayed its whole organization for 10 s.** It had lost 66% of its time and took packs, and its healthy siblings carried only 1,600 of 2,700 ranges per second. The code
 allowed this: a slow node hedged its fetch at a peer, and siblings suspend their subscriptions while one of them receives a backlog from outside. Now a slow node fetches only from a sibling that is ahead and serves, and a node
 does not suspend for a sibling that is behind it. That cause is inferred; the run had no debug log, and one node at 7% of a core did not reproduce it. A slow node also takes one copy of each range instead of two.
+
+## What stands in the way
+
+- **The slowest VMs are saturated**, and the replica's profile is flat. Of its 130 ms per second on an idle core, signatures take 30, sockets 25, the log 15 and hashes 12. No other function has 5: the rest is cache misses
+  on the state of each creator, at about 2,750 ranges per second. Only fewer ranges or packets would lower it much.
+- **A starved catch-up** takes 2.3 s for the handshakes, 0.6 µs per block at the entry, and 1.5 to 2 s more at its siblings. A quarter of the 0.6 µs is hashing. Ticks and the own chain take a fifth of the node meanwhile.
+- A slow node's peers are not taken over by its siblings' standby links; that gained 5 ms in the simulation, for a third more packets.
+- The pause of a starved node, its preference for a sibling, its single copy and the tiny parts have no test of their own.
 
 ## Wrong guesses
 
