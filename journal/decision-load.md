@@ -92,7 +92,7 @@ The CPU time does not. On a machine with all cores busy the leader takes 0.39 to
 
 Switching the erasures off and on within a run shows 0.02 to 0.04 core for all of their 85 per second, [which three attempts did not lower](call-stream.md#tried-and-dropped).
 The client used to read at its first node, which in one run of three is the leader: that took 0.02 core there, and now goes to a follower. My first version
-moved the reads back to the leader whenever it won a hedge, which with stalling followers was half of the time.
+moved the reads back to the leader whenever it won a hedge, which stalling followers let it do several times per second.
 
 The adaptive speed spends nothing here. All runs had 42 to 45 ticks and 3,570 ranges per second, which is speed 1, also on idle cores at 0.3 of the load.
 
