@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -171,6 +172,7 @@ func (s *zeroScanner) findNonzeroEnd(offset, end int64) (nonzeroEnd int64, _ err
 			s.start = offset / sparse.BlockBytes * sparse.BlockBytes
 			s.end = min((end+sparse.BlockBytes-1)/sparse.BlockBytes*sparse.BlockBytes, s.start+scanBufferBytes)
 			blocks := s.buffer[:s.end-s.start]
+			yield.ToPoller() // A read of the device keeps the only P, and a check has up to thousands.
 			count, err := s.file.ReadAt(blocks, s.start)
 			// A partial block is the end of the file too. ReadAt continues after it, which some file systems refuse.
 			if err != nil && !errors.Is(err, io.EOF) && count%sparse.BlockBytes == 0 {
