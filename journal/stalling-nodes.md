@@ -100,8 +100,10 @@ The last nodes had lost 40 to 55% of their time, and were idle for 5 to 13%: the
 On the path to them, 89 ms still go from the read to the verification, 55 to hops between siblings and 67 to the fsync.
 
 **In the second run a slow node delayed its whole organization for 10 s.** It had lost 66% of its time and took packs, and its healthy siblings carried only 1,600 of 2,700 ranges per second. The code
-allowed this: a slow node hedged its fetch at a peer, and siblings suspend their subscriptions while one of them receives a backlog from outside. Now a slow node fetches only from a sibling that is ahead and serves, and a node
+allowed this: a slow node can fetch from a peer, and siblings suspended their subscriptions while one of them received a backlog from outside. Now a node
 does not suspend for a sibling that is behind it. That cause is inferred; the run had no debug log, and one node at 7% of a core did not reproduce it. A slow node also takes one copy of each range instead of two.
+
+**Withdrawn:** forbidding a slow node to fetch from outside while a sibling is ahead. No test showed a gain, and one showed that siblings which advertise but do not serve then held it up for several timeouts of 8 s.
 
 ## What stands in the way
 
@@ -109,7 +111,7 @@ does not suspend for a sibling that is behind it. That cause is inferred; the ru
   on the state of each creator, at about 2,750 ranges per second. Only fewer ranges or packets would lower it much.
 - **A starved catch-up** takes 2.3 s for the handshakes, 0.6 µs per block at the entry, and 1.5 to 2 s more at its siblings. A quarter of the 0.6 µs is hashing. Ticks and the own chain take a fifth of the node meanwhile.
 - A slow node's peers are not taken over by its siblings' standby links; that gained 5 ms in the simulation, for a third more packets.
-- The pause of a starved node, its preference for a sibling, its single copy and the tiny parts have no test of their own.
+- The pause of a starved node and the tiny parts have no test of their own.
 
 ## Wrong guesses
 

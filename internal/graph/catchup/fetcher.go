@@ -43,9 +43,6 @@ const (
 	// blocks that are refused, so a returning node tries the other neighbors first.
 	importerDelay = time.Second
 
-	// maxSiblingFailureCount allows for one fetch that another has overtaken.
-	maxSiblingFailureCount = 2
-
 	initialRetryDelay = 200 * time.Millisecond
 	maxRetryDelay     = 3200 * time.Millisecond
 
@@ -301,23 +298,10 @@ func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
 
 func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 	lead := source.neighbor.Lead()
-	// A slow node's lead does not shrink whoever serves it, and its siblings would wait for its packs from outside.
-	if !source.neighbor.IsSibling() && f.options.Table.IsReadingLate() && f.hasServingSibling(lead/2) {
-		return false
-	}
 	if !f.isCoveredByOtherFetch(source, lead) {
 		return true
 	}
 	return f.isStarved(source, lead, now) && f.mayHedge(now) && (!f.needsTrial(source, now) || f.mayStartTrial(now))
-}
-
-// hasServingSibling reports whether a sibling that takes its blocks live is over minLead ahead, and has served well.
-func (f *Fetcher) hasServingSibling(minLead uint64) bool {
-	return slices.ContainsFunc(f.sources, func(source *Source) bool {
-		return source.neighbor.IsSibling() && !source.State.IsFetchingBacklog &&
-			source.failureCount < maxSiblingFailureCount &&
-			source.neighbor.Lead() > minLead
-	})
 }
 
 // computeRank orders sources that have failed equally often: siblings, then primary links.

@@ -96,3 +96,14 @@ func TestRetractedRangeIsForwardedAgain(t *testing.T) {
 		t.Error("the sibling did not get the range that replaces a forgery")
 	}
 }
+
+func TestSlowNodeTakesOneCopy(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addNeighbor("first", network.Peer{Member: selfID, NodeIndex: 1}, 30)
+	f.addNeighbor("second", network.Peer{Member: selfID, NodeIndex: 2}, 60)
+	f.expectSubscriptions("first", "second")
+	f.SetOwnDelay(singleCopyDelay*time.Millisecond, false)
+	f.SelectParents(f.now)
+	f.expectSubscriptions("first")
+}
