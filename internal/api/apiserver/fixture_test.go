@@ -249,6 +249,11 @@ func (s *fakeSequencer) ReadHead(done func(block.ID, error)) {
 	done(block.ID{Sequence: s.recordCount.Load()}, s.readError)
 }
 
+// ListLostAround serves the inbox, which reads the own chain in the background of any test that lasts long enough.
+func (s *fakeSequencer) ListLostAround(_, _ uint64, done func([]block.ID, error)) {
+	done(nil, sequencer.ErrUnavailable)
+}
+
 func (s *fakeSequencer) GetAdoptedSequence(done func(uint64, error)) {
 	done(s.adoptedSequence.Load(), nil)
 }

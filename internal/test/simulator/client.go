@@ -135,7 +135,7 @@ func (n *Node) checkAppendResult(record *Record, result sequencer.AppendResult) 
 	case err != nil:
 		n.checkRetryable(err)
 		return false
-	case result.IsDuplicate && result.Signature == block.Signature{} && n.organization.destroyedKeyCount > 0:
+	case result.IsDuplicate && result.Signature == block.Signature{} && len(n.organization.destroyedKeys) > 0:
 	default:
 		s.check(n, s.checker.CheckReceipt(result.ID, result.Signature, n.organization.listPublicKeys()))
 	}

@@ -24,18 +24,19 @@ type Organization struct {
 	ID    block.MemberID
 	Nodes []*Node
 
-	simulation        *Simulation
-	index             int
-	member            *testnetwork.Member
-	roster            *roster.Roster // the one that its nodes start with
-	isHonest          bool
-	isAbsent          bool
-	peers             []peering
-	keys              []signer.Key
-	isRotating        bool
-	destroyedKeyCount int
-	keyring           *signer.Keyring
-	records           []*Record
+	simulation *Simulation
+	index      int
+	member     *testnetwork.Member
+	roster     *roster.Roster // the one that its nodes start with
+	isHonest   bool
+	isAbsent   bool
+	peers      []peering
+	keys       []signer.Key
+	isRotating bool
+	// destroyedKeys need not be the first of keys, since a late retry can put an earlier key into effect again.
+	destroyedKeys []block.PublicKey
+	keyring       *signer.Keyring
+	records       []*Record
 	// keepsDiscardedDisks keeps the operator from emptying a disk from before a restore.
 	keepsDiscardedDisks bool
 	// restoredSequence is the last own block that survived a restore of all three nodes.
@@ -154,11 +155,17 @@ func (o *Organization) DestroyRetiredKeys() {
 	for _, node := range o.listRunning() {
 		for _, retired := range node.Core().ListRetiredKeys() {
 			if retired.IsRemovable {
-				o.destroyedKeyCount = max(o.destroyedKeyCount, slices.Index(o.listPublicKeys(), retired.Key)+1)
+				o.destroyedKeys = append(o.destroyedKeys, retired.Key)
 			}
 		}
 	}
-	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
+	o.installKeys()
+}
+
+func (o *Organization) installKeys() {
+	o.keyring.SetKeys(slices.DeleteFunc(slices.Clone(o.keys), func(key signer.Key) bool {
+		return slices.Contains(o.destroyedKeys, key.Credential.Key)
+	})...)
 }
 
 func (o *Organization) addKey(key ed25519.PrivateKey) {
@@ -166,7 +173,7 @@ func (o *Organization) addKey(key ed25519.PrivateKey) {
 		o.keys,
 		signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))},
 	)
-	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
+	o.installKeys()
 }
 
 func (o *Organization) listPublicKeys() (keys []block.PublicKey) {

@@ -71,7 +71,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "skip a signature check", directory: "graph/replica",
-		original:    "if staged.verifiedKey == nil || *staged.verifiedKey != credential.Key {",
+		original:    "if !staged.isVerified || staged.key != credential.Key {",
 		replacement: "if false {",
 		expected:    `P2: exposed range .* did not sign`,
 	},
