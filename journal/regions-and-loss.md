@@ -66,3 +66,5 @@ In the smallest region, with the product's own intervals and one run each, the b
 What lies beyond the best path is the wait for the publication and for each relay's tick, as in one region; it was 109 to 162 ms in the other runs without loss.
 With 20 random peers the best path is within 3 to 32 ms of a direct link, so peers chosen by region could gain little. They, a second entry and datagrams were not
 built. All six regions at once need 22 cores, and were not run.
+
+That conclusion was wrong: see [regional-peers](regional-peers.md) and [hedged-subscriptions](hedged-subscriptions.md).

@@ -82,6 +82,27 @@ Whole runs on the idle VM, three of each, in this order. In the runs marked *, t
 `latency-20.json` ran only with the first of those settings: 129, 134 and 134* ms,
 with an acknowledgement p99 of 12 to 14. These settings were tuned on these workloads. Runs with simulated members are best cases, since all of those have time to spare.
 
+## Quiet creators
+
+The interval was the active creators divided by the rate, as if each had a block in every interval. Of 1,000 uneven members, most have not. The simulated members
+also published at fixed periods, which makes about 15% fewer ranges than a leader's rule, so the figures above were too good. Calculated for 9,200 ranges/s:
+
+| Rule | Interval with 1,000 members | With 3,000 |
+|---|---|---|
+| At once, but an interval after the last range, as leaders did | 93 ms | 260 |
+| At fixed periods, as the simulated members did | 80 | 220 |
+| An interval after the range's first block | 57 | 147 |
+| **An interval after the last range, and three quarters of one after the first block** | 68 | 175 |
+
+The last rule leaves busy creators on the grid of their ticks. Each node predicts the mesh's ranges from a histogram of the creators' rates, and holds blocks only
+where that shortens the interval by 15%: a hold in every network would cost quiet members up to 60 ms for nothing. On one core per node at 40% of the load, `members-1000.json`
+went from 177 / 278 ms to 164 / 266 at p50 / p99, in one run each, although the earlier run had the more favorable simulated rule.
+
+Leaders now shorten one interval at random when they start or when the interval grows, so that they do not publish in bursts. A processing delay lowers the speed in proportion,
+instead of halving it.
+
+With 4,096 members of which 30 publish, the passes over all members run ten times per second and take about 1.3% of a core, half for quotas and half for routes. None runs per tick.
+
 ## What stands in the way
 
 - **VMs that stall** never rise above speed 1, so all of this gains them nothing; see [lean-on-495-machines](lean-on-495-machines.md).
