@@ -168,6 +168,12 @@ func (p *prometheus) checkRules() {
 			p.waitForSeries(selector, "job", "instance")
 		}
 	}
+	// The annotations name metrics too, and print these labels.
+	for _, name := range listSubmatches(`[^:](lace_\w+)`, readFile(p.t, "alerts.yml")) {
+		p.waitForSeries(name)
+	}
+	p.waitForSeries("lace_peer_lag_blocks", "peer")
+	p.waitForSeries("lace_certificate_expiry_timestamp_seconds", "certificate")
 }
 
 func TestDashboardAndAlertsWorkOnScrapedNodes(t *testing.T) {

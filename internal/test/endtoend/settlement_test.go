@@ -87,16 +87,18 @@ func TestTwoListsSettleWhileNodesAreKilled(t *testing.T) {
 		sides[index] = o.startPayments(program, writeTemporaryFile(t, "trades.csv", lists.files[index]))
 	}
 
-	// The rounds kill a leader, any node and a leader with its application, at alternating sides.
+	// The rounds kill a leader, any node and a leader with both applications, at alternating sides.
 	killCount, bookedCount := 0, 0
 	for progressAt := time.Now(); bookedCount < len(lists.matching) || killCount < 3; killCount++ {
-		o, side := organizations[killCount%2], sides[killCount%2]
+		o := organizations[killCount%2]
 		nodeIndex := o.findLeader()
 		if killCount%3 == 1 {
 			nodeIndex = rand.IntN(len(o.Nodes))
 		} else if killCount%3 == 2 {
-			side.kill()
-			side.start()
+			for _, side := range sides {
+				side.kill()
+				side.start()
+			}
 		}
 		o.killNodes(nodeIndex)
 		o.startNodes(nodeIndex)
@@ -131,6 +133,9 @@ func TestTwoListsSettleWhileNodesAreKilled(t *testing.T) {
 		}
 	}
 	first, second := sides[0].readBookings(), sides[1].readBookings()
+	if len(first) != len(lists.matching) || len(second) != len(lists.matching) {
+		t.Errorf("the ledgers have %d and %d trades, expected %d", len(first), len(second), len(lists.matching))
+	}
 	for _, reference := range lists.matching {
 		if len(first[reference]) != 1 || !slices.Equal(first[reference], second[reference]) {
 			t.Errorf("trade %s is booked as %v and %v, expected one decision", reference, first[reference], second[reference])
