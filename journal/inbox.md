@@ -41,7 +41,9 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 - An older backup or disk has the erased key. With a known reference, it tests guesses of the terms.
 - A counterparty can take an approval and never close. Nothing expires yet.
 - `SettleTrades` answers at once, so the timing of a quiet pair's blocks suggests who trades with whom.
-- An approval that a restore has lost stays unknown if the backup lacks the inbox key, or if the proposer has displaced its entry
-  with a flood of proposals or keys. A dishonest duplicate then gets a second approval.
+- An approval that a restore has lost stays unknown if the backup lacks the inbox key, or if its proposal was not addressed. A dishonest
+  duplicate then gets a second approval ([893](bugs/893-approval-lost-with-its-key-is-repeated.md)).
+- The search for lost own proposals keeps its result until the own keys change. By reading, it misses a proposal under a key of the
+  counterparty that the graph still lacked. This was not reproduced.
 - A call examines a trade's last 8 proposals, or 256 after a restore, and 256 decisions. A node keeps 32 keys of a member, and derives 2 pairs per second for it.
 - `--kind` trusts the labels. A verdict on a decision that is no trade has the kind that its caller gave it.

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/inbox"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/roster"
 )
 
 // A member takes part in one decision of a trade at a time. The record that keeps such a proposal, whichever side has
@@ -32,9 +33,22 @@ type TradeID struct {
 }
 
 // FormatKey returns the idempotency key of the trade's binding at index. Its hash outlives an erasure, and identifies
-// the trade only to a holder of the reference.
-func (t TradeID) FormatKey(index int) string {
-	return fmt.Sprintf("%s%s/%x/%x/%d", tradeKeyPrefix, t.Counterparty, t.Label.Kind, t.Label.Reference, index)
+// the trade only to a holder of the reference. All IDs of a counterparty share the keys, so a readmission settles no
+// trade again.
+func (t TradeID) FormatKey(members *roster.Roster, index int) string {
+	counterparty := FindFirstID(members, t.Counterparty)
+	return fmt.Sprintf("%s%s/%x/%x/%d", tradeKeyPrefix, counterparty, t.Label.Kind, t.Label.Reference, index)
+}
+
+// FindFirstID returns the earliest predecessor of member, or member if it has none.
+func FindFirstID(members *roster.Roster, member block.MemberID) block.MemberID {
+	for visited := []block.MemberID{member}; ; visited = append(visited, member) {
+		described, isKnown := members.Member(member)
+		if !isKnown || described.Predecessor == nil || slices.Contains(visited, *described.Predecessor) {
+			return member
+		}
+		member = *described.Predecessor
+	}
 }
 
 // TradeBinding is an own record that keeps a proposal of a trade.
@@ -56,7 +70,8 @@ func (s *Service) ReadTradeBindings(
 ) (bindings []TradeBinding, _ error) {
 	for len(bindings) < maxTradeBindings {
 		kept, err := s.chain.readFirst(ctx, sequencer.RecordFilter{
-			IdempotencyKey: trade.FormatKey(len(bindings)), OmitsPayload: true, SkipsBarrier: skipsBarrier || len(bindings) > 0,
+			IdempotencyKey: trade.FormatKey(s.replica.Roster(), len(bindings)), OmitsPayload: true,
+			SkipsBarrier: skipsBarrier || len(bindings) > 0,
 		})
 		if kept == nil {
 			return bindings, err
@@ -146,16 +161,17 @@ func (s *Service) selectKey(ctx context.Context, prefix string, proposal *decisi
 	if err != nil || len(page.Records) > 0 {
 		return key, err
 	}
+	members := s.replica.Roster()
 	bindings, err := s.ReadTradeBindings(ctx, trade, false)
 	if err != nil || len(bindings) == 0 {
-		return trade.FormatKey(0), err
+		return trade.FormatKey(members, 0), err
 	}
 	index := slices.IndexFunc(bindings, func(binding TradeBinding) bool {
 		_, isVerdict := proposal.FindVerdict(&block.Header{Creator: s.self, Tags: binding.tags})
 		return isVerdict || binding.Proposal != nil && binding.Proposal.ID == proposal.ID
 	})
 	if index >= 0 {
-		return trade.FormatKey(index), nil
+		return trade.FormatKey(members, index), nil
 	}
 	index = len(bindings) - 1
 	if bindings[index].Proposal != nil && CheckBindingCount(bindings) == nil {
@@ -167,7 +183,7 @@ func (s *Service) selectKey(ctx context.Context, prefix string, proposal *decisi
 			index++
 		}
 	}
-	return trade.FormatKey(index), nil
+	return trade.FormatKey(members, index), nil
 }
 
 // checkTradeKey refuses a record about proposal whose key belongs to a trade, and to holder, which keeps another proposal.

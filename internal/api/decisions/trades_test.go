@@ -37,7 +37,8 @@ func (n *tradeNode) receiveProposal(member int) *block.Disclosure {
 
 func (n *tradeNode) proposeTrade() *block.Disclosure {
 	result := n.chain.append(n.Context(), sequencer.AppendRequest{
-		Terms: n.trade.EncodeEnvelope(n.id.Counterparty), Tags: drawDecoyTag(), IdempotencyKey: n.id.FormatKey(0),
+		Terms: n.trade.EncodeEnvelope(n.id.Counterparty), Tags: drawDecoyTag(),
+		IdempotencyKey: n.id.FormatKey(n.Roster, 0),
 	})
 	must(n, result.Err)
 	return testnetwork.Must(n.chain.readRecord(n.Context(), result.ID.Sequence)).getKeptDisclosure()

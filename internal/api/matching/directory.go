@@ -15,8 +15,8 @@ const (
 	proposerKeyCount = 2
 	// maxPublishedKeys are kept of each member.
 	maxPublishedKeys = 32
-	// A pair key takes 50 µs to derive. The limits bound the CPU time of a member that floods keys, and then lose only its
-	// own proposals.
+	// A pair key takes 50 µs to derive. The limits bound the CPU time of a member that has maxPublishedKeys, and then lose
+	// only its own proposals.
 	derivationsPerSecond, maxDerivationBurst = 2, 4 * maxPublishedKeys
 )
 
@@ -39,6 +39,9 @@ type memberKeys struct {
 	keys        []publishedKey
 	derivations *rate.Limiter
 }
+
+// isFull reports whether a key can have been evicted, or its pairs not derived.
+func (m *memberKeys) isFull() bool { return m != nil && len(m.keys) == maxPublishedKeys }
 
 // search returns the index of the first key at or after sequence.
 func (m *memberKeys) search(sequence uint64) (index int, isFound bool) {
@@ -92,7 +95,7 @@ func (d *directory) getPairs(
 	public *block.Tag,
 	proposer, party block.MemberID,
 ) []pair {
-	if *cache == nil && member.derivations.Allow() {
+	if *cache == nil && (!member.isFull() || member.derivations.Allow()) {
 		*cache = make([]pair, 0, len(d.own))
 		route := inbox.Route{Network: d.network, Proposer: proposer, Party: party}
 		for _, own := range d.own {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"slices"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -90,27 +90,50 @@ func (s *Service) PlanStep(ctx context.Context, counterparty block.MemberID, tra
 	if err := s.checkLostBlocksHeld(); err != nil {
 		return nil, err
 	}
-	p := &planner{Service: s, trade: trade}
-	// A readmission must not settle a trade again.
-	for _, member := range s.listIdentities(counterparty) {
-		p.id = decisions.TradeID{Counterparty: member, Label: inbox.HashLabel(&trade.TradeLabel)}
-		if isHeld, err := p.planBound(ctx); isHeld || err != nil {
-			return &p.Step, err
-		}
+	id := decisions.TradeID{Counterparty: counterparty, Label: inbox.HashLabel(&trade.TradeLabel)}
+	p := &planner{Service: s, trade: trade, id: id}
+	if isHeld, err := p.planBound(ctx); isHeld || err != nil {
+		return &p.Step, err
 	}
 	return &p.Step, p.planUnbound(ctx)
 }
 
-// listIdentities returns the IDs that member has had, and itself last.
-func (s *Service) listIdentities(member block.MemberID) []block.MemberID {
-	members, identities := s.options.Replica.Roster(), []block.MemberID{member}
-	for {
-		described, isKnown := members.Member(identities[0])
-		if !isKnown || described.Predecessor == nil || slices.Contains(identities, *described.Predecessor) {
-			return identities
-		}
-		identities = slices.Insert(identities, 0, *described.Predecessor)
+// CheckApprovable refuses the approval of a trade's proposal if a restore may have lost another decision of that trade.
+// The own log cannot, since it has lost that decision's idempotency key.
+func (s *Service) CheckApprovable(ctx context.Context, proposal *decision.Proposal) (err error) {
+	id, isOwnTrade := s.options.Decisions.IdentifyTrade(proposal)
+	if !isOwnTrade {
+		return nil
 	}
+	if err := s.keyring.requireKeys(
+		ctx,
+	); err != nil && !errors.Is(err, errNotEnabled) &&
+		!errors.Is(err, errNotFinalized) {
+		return err
+	}
+	if !s.keyring.getKeys().hasLostUnderLiveKey() {
+		return nil
+	}
+	p := &planner{Service: s, trade: &inbox.Trade{TradeLabel: *proposal.Trade}, id: id}
+	if p.bindings, err = s.options.Decisions.ReadTradeBindings(ctx, id, false); err != nil {
+		return err
+	}
+	if last := len(p.bindings) - 1; last >= 0 && isBound(p.bindings[last:], proposal.ID) {
+		current, _, err := s.options.Decisions.EvaluateBinding(ctx, &p.bindings[last])
+		if err != nil || current.GetVerdict(s.options.Self) != 0 {
+			return err // The call is a retry, or its verdict is refused as a second one.
+		}
+	}
+	if err := s.checkLostBlocksHeld(); err != nil {
+		return err
+	}
+	_, lost, err := p.findCandidates(ctx)
+	if lost != nil && lost.ID != proposal.ID {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"trade %s already has the decision %s, whose record a restore has lost; reject %s, and submit the trade again",
+			p.trade.Reference, lost.ID, proposal.ID)
+	}
+	return err
 }
 
 // planBound reports false if no decision holds the trade.
@@ -190,19 +213,41 @@ func (p *planner) setProposedState(match *candidate) {
 	}
 }
 
-// listEntries returns the counterparty's proposals of the trade that a call must examine.
-func (p *planner) listEntries() ([]*Entry, error) {
+// listCounterpartyIDs returns the counterparty and, after a restore, its predecessors and successors.
+func (p *planner) listCounterpartyIDs() []block.MemberID {
+	ids := []block.MemberID{p.id.Counterparty}
+	if !p.keyring.getKeys().hasLostUnderLiveKey() {
+		return ids
+	}
+	members := p.options.Replica.Roster()
+	first := decisions.FindFirstID(members, ids[0])
+	for _, member := range members.Members() {
+		if member.ID != ids[0] && (member.ID == first || member.Predecessor != nil &&
+			decisions.FindFirstID(members, member.ID) == first) {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// listEntries returns the proposals of the trade by proposers that a call must examine. After a restore it fails unless
+// those are all, since any of them can have a lost approval.
+func (p *planner) listEntries(proposers []block.MemberID) (entries []*Entry, _ error) {
+	isRestored := p.keyring.getKeys().hasLostUnderLiveKey()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	entries := p.follower.table.byTrade[p.id]
-	if !p.keyring.getKeys().hasLostUnderLiveKey() {
-		entries = entries[max(len(entries)-maxCandidateCount, 0):]
-	} else if len(entries) > maxRestoredCandidateCount {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"the counterparty has proposed trade %s %d times, and a restore may have lost the approval of one",
-			p.trade.Reference, len(entries))
+	for _, proposer := range proposers {
+		listed := p.follower.table.byTrade[decisions.TradeID{Counterparty: proposer, Label: p.id.Label}]
+		if !isRestored {
+			listed = listed[max(len(listed)-maxCandidateCount, 0):]
+		} else if len(listed) > maxRestoredCandidateCount || !p.follower.isComplete(proposer) {
+			return nil, connect.Errorf(connect.CodeFailedPrecondition,
+				"member %s has sent too many proposals or inbox keys to tell whether a restore has lost a decision of trade %s; "+
+					"check the books, and then erase the inbox keys from before the restore", proposer, p.trade.Reference)
+		}
+		entries = append(entries, listed...)
 	}
-	return slices.Clone(entries), nil
+	return entries, nil
 }
 
 // findCandidates returns the counterparty's open proposal of the trade with equal terms, and sets Mismatch to any with
@@ -211,7 +256,8 @@ func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, e
 	if err := p.catchUp(ctx); err != nil {
 		return nil, nil, err
 	}
-	entries, err := p.listEntries()
+	counterpartyIDs := p.listCounterpartyIDs()
+	entries, err := p.listEntries(counterpartyIDs)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -228,28 +274,28 @@ func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, e
 		case incoming.ReleasesTrade(p.options.Self):
 		case incoming.GetVerdict(p.options.Self) != 0:
 			lost = next
-		case incoming.Closing != nil || incoming.State != decision.Pending:
+		case incoming.Closing != nil || incoming.State != decision.Pending || entry.ID.Creator != p.id.Counterparty:
 		case next.open(p.trade) == nil:
 			p.Mismatch = entry.ID
 		default:
 			match = next
 		}
 	}
-	if lost == nil {
-		lost, err = p.findLostProposal(ctx)
+	for i := 0; i < len(counterpartyIDs) && lost == nil && err == nil; i++ {
+		lost, err = p.findLostProposal(ctx, counterpartyIDs[i])
 	}
 	return match, lost, err
 }
 
-// findLostProposal returns an own proposal of the trade that is not cancelled, and whose record a restore has lost.
-func (p *planner) findLostProposal(ctx context.Context) (*candidate, error) {
-	candidates, err := p.listLostProposals(ctx, p.id.Counterparty, p.id.Label)
+// findLostProposal returns an own proposal of the trade to party that is not cancelled, and whose record a restore has lost.
+func (p *planner) findLostProposal(ctx context.Context, party block.MemberID) (*candidate, error) {
+	candidates, err := p.listLostProposals(ctx, party, p.id.Label)
 	for i := len(candidates) - 1; i >= 0 && err == nil; i-- {
 		if isBound(p.bindings, candidates[i].ID) {
 			continue
 		}
 		var own *decisions.Decision
-		own, err = p.evaluateEntry(ctx, candidates[i].Entry, candidates[i].key, p.trade.Reference, p.id.Counterparty)
+		own, err = p.evaluateEntry(ctx, candidates[i].Entry, candidates[i].key, p.trade.Reference, party)
 		if err == nil && !own.ReleasesTrade(p.options.Self) {
 			return &candidates[i], nil
 		}
@@ -276,7 +322,7 @@ func (p *planner) planUnbound(ctx context.Context) error {
 	}
 	// The nodes differ in what they remember, so none may refuse a trade that another has started.
 	if len(p.bindings) == 0 {
-		if err := p.recent.admit(p.trade.Reference); err != nil {
+		if err := p.recent.admit(&p.trade.TradeLabel); err != nil {
 			return err
 		}
 	}
@@ -301,7 +347,7 @@ func (p *planner) planProposal() error {
 	}
 	p.Proposal = &sequencer.AppendRequest{
 		Kind: p.trade.Kind, Terms: record.Terms.Content, Record: record, Tags: tags[:],
-		IdempotencyKey: p.id.FormatKey(len(p.bindings)), OmitsSignature: true,
+		IdempotencyKey: p.id.FormatKey(p.options.Replica.Roster(), len(p.bindings)), OmitsSignature: true,
 	}
 	p.setProposedState(nil)
 	return nil

@@ -193,3 +193,15 @@ func TestDuplicatesHideNoApprovalThatARestoreHasLost(t *testing.T) {
 		t.Errorf("a trade with too many proposals returns %v, expected failed_precondition", err)
 	}
 }
+
+// Otherwise a token that is limited to one kind could test whether a trade of another has a reference.
+func TestReferenceOfAnotherKindCausesNoRefusal(t *testing.T) {
+	f, hidden := startFixture(t, 2), newTrade("terms")
+	probe := *hidden
+	hidden.Kind = "fraud"
+	probe.Reference[0]++
+	f.submit(f.peers[0], hidden)
+	if step := f.submit(f.peers[0], &probe); step.State != TradeProposed {
+		t.Errorf("the trade has state %d, expected a proposal", step.State)
+	}
+}

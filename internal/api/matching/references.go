@@ -17,11 +17,15 @@ type recentReferences struct {
 	slots [4096]struct{ halfHash, wholeHash uint64 }
 }
 
-// admit fails if reference shares its first or last half with another that it has recently admitted.
-func (r *recentReferences) admit(reference decision.TradeReference) error {
+// admit fails if the reference shares its first or last half with another of its kind that it has recently admitted.
+// A refusal because of another kind would reveal that trade to a token which is limited to kinds.
+func (r *recentReferences) admit(label *decision.TradeLabel) error {
+	reference, kindHash := label.Reference, maphash.String(r.seed, label.Kind)
 	const halfBytes = len(reference) / 2
 	wholeHash := maphash.Bytes(r.seed, reference[:])
-	halfHashes := []uint64{maphash.Bytes(r.seed, reference[:halfBytes]), maphash.Bytes(r.seed, reference[halfBytes:])}
+	halfHashes := []uint64{
+		kindHash ^ maphash.Bytes(r.seed, reference[:halfBytes]), kindHash ^ maphash.Bytes(r.seed, reference[halfBytes:]),
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, halfHash := range halfHashes {

@@ -2,8 +2,8 @@
 // tells what a trade needs next.
 //
 // Only the own chain decides whether the member may propose or approve a trade. The table of open proposals is derived from
-// the graph. An entry that it lacks costs a second proposal, and no second commit unless a restore has also lost its
-// approval. See journal/inbox.md.
+// the graph. An entry that it lacks costs a second proposal or, after a restore, the refusal of its proposer's trades.
+// See journal/inbox.md.
 package matching
 
 import (
@@ -168,6 +168,12 @@ func (s *Service) scan(ctx context.Context) (isAtEnd bool, err error) {
 	return isAtEnd, err
 }
 
+func (s *Service) getAddedCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.follower.addedCount
+}
+
 // catchUp returns once the table has the proposals among the node's blocks.
 func (s *Service) catchUp(ctx context.Context) error {
 	if err := s.keyring.requireKeys(ctx); err != nil {
@@ -175,9 +181,10 @@ func (s *Service) catchUp(ctx context.Context) error {
 	}
 	bounded, cancel := context.WithTimeout(ctx, maxCatchUp)
 	defer cancel()
-	for ; !s.hasBacklog.Load(); yield.ToPoller() {
+	// A call does not sweep, so it would fill the table with resolved entries.
+	for maxAddedCount := s.getAddedCount() + maxEntryCount/4; !s.hasBacklog.Load(); yield.ToPoller() {
 		isAtEnd, err := s.scan(bounded)
-		if !isAtEnd && bounded.Err() != nil && ctx.Err() == nil {
+		if !isAtEnd && (bounded.Err() != nil && ctx.Err() == nil || s.getAddedCount() > maxAddedCount) {
 			s.hasBacklog.Store(true)
 			break
 		}
