@@ -29,6 +29,9 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 - A script that was written from format.md alone reproduces `inbox.json`.
 - Of 73 rewritings of a trade list as spreadsheets save them, 40 read the same and 32 are refused with their cause. None is misread, and
   one has no rows.
+- A second model tried to break it, and found bugs 890 to 892. Of 400 trades none committed twice through a key replacement at each side
+  and three restores, two of them from one backup. The 186 under a key that the backup lacked stayed `proposed` at the restored side.
+  A forking counterparty was not tried.
 - The first search cost up to 0.020 core, and 0.034 with a watch. It allocated for each test of an address, and searched every proposer's
   entries for each page.
 

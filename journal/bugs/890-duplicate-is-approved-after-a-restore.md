@@ -20,5 +20,6 @@ sweeps: it would otherwise overflow the table with an honest member's settled tr
 
 **Failed attempts.** None. Keeping the displaced entries would leave the memory unbounded.
 
-**Cost.** Without a restore, an approval of a trade reads the cached keys twice. After one, it repeats the plan's search. A counterparty
+**Cost.** Without a restore, an approval of a trade reads the cached keys twice: 5,000 trades took 4.2 to 4.6 s on four shared cores,
+and 4.2 to 4.8 s before (three alternating runs). After one, it repeats the plan's search, which was not timed. A counterparty
 that rotates about 30 times within the member's two intervals is then refused until the earlier keys are erased.
