@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,9 @@ const skipName = "skip"
 
 // minSkippedCount segments take longer to fetch than the storage takes to open again.
 const minSkippedCount = 8
+
+// ErrSkipOvertaken ends a Skip whose store has fetched a block beyond its target.
+var ErrSkipOvertaken = errors.New("the graph has a block beyond the target of its skip")
 
 // SkipTarget is a committed archive segment, at whose end a store that is far behind can continue without fetching
 // the blocks before it.
@@ -71,7 +75,8 @@ func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, err
 }
 
 // Advance reads one segment back, since the local log can be the last copy of what the object store has lost. After
-// the last one with local blocks it requests the skip, and reports that. It may be repeated after an error.
+// the last one with local blocks it requests the skip, and reports that. It may be repeated after any error but
+// ErrSkipOvertaken.
 func (k *Skip) Advance() (isRequested bool, err error) {
 	reader, isCovered := k.store.archive.NewReader(k.target.Checkpoint), len(k.heads) == 0
 	if !isCovered && k.readSerial >= k.firstSerial {
@@ -87,6 +92,9 @@ func (k *Skip) Advance() (isRequested bool, err error) {
 	}
 	if err != nil || !isCovered {
 		return false, err
+	}
+	if next, err := k.store.buildSkippedFloor(k.target); next == nil {
+		return false, cmp.Or(err, ErrSkipOvertaken)
 	}
 	var c binenc.Codec
 	k.target.code(&c)

@@ -72,15 +72,20 @@ func (s *skipper) advance() {
 	case len(s.queries) > 0 && s.committed.SegmentCount > fetchedCount:
 		s.answerQueries(blockstore.SkipTarget{Checkpoint: s.committed, Serial: s.committed.SegmentCount - fetchedCount})
 	case s.skip != nil:
-		var isRequested bool
+		var isRequested, isOvertaken bool
 		var damage error
 		skip := s.skip
 		s.runJob(&s.jobs, func() (err error) {
 			isRequested, err = skip.Advance()
+			if isOvertaken = errors.Is(err, blockstore.ErrSkipOvertaken); isOvertaken {
+				return nil
+			}
 			return separateDamage(err, &damage)
 		}, func() {
 			if damage != nil {
 				s.Logger.Error("the graph keeps its log and fetches the blocks that it lacks", "error", damage)
+			}
+			if damage != nil || isOvertaken {
 				s.skip, s.target = nil, nil
 			}
 			if isRequested {
