@@ -49,6 +49,22 @@ and no limit of a workload has changed. These were restored:
 | `lacecheck`'s error codes | `failed_precondition` only for an own answered record | Also for a party's copy of an open proposal | A documented change of `Erase` |
 | The upgrade test under load | Stops all nodes of every earlier release | Not for `e5fe6420` | `TestRollingUpgradeKeepsEveryPromise` has it, but only with `-rolling-upgrade`, which `.ci/run` passes |
 
+### Since `390d714a`
+
+A model that had written none of the changes read the changed fault tests and workloads. `TestSecondEntryHidesAPausedNode` had dropped two checks of the test that it
+mirrors, no repair and convergence after the pause, which are back. `TestAuthenticate`, `rotateToken`, the frame counts of appends and the simulated operator's destruction of keys are as strict as before.
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| `sync_bytes_per_block` in `peak-300`, `steady-165`, `return-165` and `split-165` | 64, 70, 100 and 100 | 128, 128, 164 and 164 | Two entries are the default, and took 114 instead of 60 on 495 machines. No workload keeps the earlier limits for one entry |
+| simulator `TestEachBlockIsReceivedAboutOnce`; replica `TestEachBlockArrivesOncePerEntryWithoutRepairs` and `TestPausedEntryDelaysItsSiblingsLessThanARepair` | Default settings | The same limits with one entry. The default may take one copy more, which the simulator checks among 10 organizations instead of 21 | The same |
+| sequencer `TestRoundsGetFewerAsTheLeaderGetsBusier` and `TestBusyFollowerHasFewRoundsInEveryRole` | 100 rounds/s at a delay of 10 ms, and 60 at 20 ms | At 40 and 80 ms | Rounds are [spaced by a quarter](append-costs.md) of the delay |
+| client `TestBatchesGrowWithTheRate` | 100 batches/s at 2,000 records/s | 200 at a node that answers promptly | Its hold is half as long |
+| quota's pacer test, and simulator `TestBacklogOfOldPointersIsReportedAndDelaysTipsAndReferences` | 50 old pointers per second | 160 | The [rule](archive.md) has changed, and now holds references too |
+| ownchain `TestKeyFileOfALongChainTakesAtMost100BytesPerKey` | Bounds the disk space of a key | Deleted with that layout | No test bounds the size of the [runs](key-runs.md) |
+| The mover's tests, and those of holds | Moves beside hanging, full and unmounted volumes, and `lace check` during a move | Deleted with the mover | Those of reads, repairs, restores and wipes remain. A node no longer refuses a first start without the volume, nor unpacks the packs on it |
+| endtoend `TestExampleCommitsAnApprovalThatItsCursorHasPassed` | The example commits after a restart | Deleted | The example now settles through the inbox, and is killed in `TestTwoListsSettleWhileNodesAreKilled` |
+
 ### The benchmark's simulated members
 
 They now publish at the rate, and relay at the tick, that the real nodes name, and their hub reports a CPU load of 0. That models a network in which

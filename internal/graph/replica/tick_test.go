@@ -91,6 +91,11 @@ func TestSecondEntryHidesAPausedNode(t *testing.T) {
 	}
 	// That is the time of three hops, and less than a hedge would take.
 	m.expectExposed(110*time.Millisecond, []*node{m.getNode(0, 0), m.getNode(0, 2)}, m.listHeads()...)
+	if counters := m.getNode(0, 2).reporter.collectCounters(); counters.Repairs > 0 {
+		t.Errorf("the sibling's counters are %+v, expected no repair", counters)
+	}
+	m.getNode(0, 1).loop.SetPaused(false)
+	m.expectConvergence(300 * time.Millisecond)
 }
 
 func (m *mesh) listHeads() (heads []block.ID) {
