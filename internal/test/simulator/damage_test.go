@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,9 +57,21 @@ func TestZeroedContentDoesNotSpreadToReplacedNodes(t *testing.T) {
 	})
 }
 
+// Before protocol.V5, every key is in the hash tables.
 func TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock(t *testing.T) {
+	checkRetryAfterKeyDamage(t, true, "own/keys.index")
+}
+
+func TestRetryAtANodeWithADamagedKeyRunCreatesNoBlock(t *testing.T) {
+	checkRetryAfterKeyDamage(t, false, "own/keys-")
+}
+
+func checkRetryAfterKeyDamage(t *testing.T, isPreviousVersion bool, pathPrefix string) {
 	runSeeds(t, 15, func(t *testing.T, seed uint64) {
-		s := New(t, Config{Seed: seed, OrganizationCount: 2, Degree: 2, CheckpointBytes: 1 << 10, Log: getLog()})
+		s := New(t, Config{
+			Seed: seed, OrganizationCount: 2, Degree: 2, CheckpointBytes: 1 << 10, Log: getLog(),
+			StartsAtPreviousVersion: isPreviousVersion,
+		})
 		s.WaitUntilReady()
 		o := s.Organizations[0]
 		records := o.appendAndWait(100)
@@ -67,7 +80,7 @@ func TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock(t *testing.T) {
 		o.restartAndScrub()
 		damaged := o.Nodes[seed%3]
 		damage := simdisk.Damages[seed%uint64(len(simdisk.Damages))]
-		damaged.DamageFile(damage, func(path string) bool { return path == "own/keys.index" })
+		damaged.DamageFile(damage, func(path string) bool { return strings.HasPrefix(path, pathPrefix) })
 		damaged.Append(records, func(bool) {})
 		s.Clock.RunFor(time.Second)
 		o.Append(records...)

@@ -41,7 +41,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "sign before commit", directory: "own/sequencer",
-		original: "a.proposer.proposeEntry()",
+		original: "return a.proposer.proposeEntry()",
 		// The prediction is right unless the leader fails before the entry commits.
 		replacement: `var first *ownchain.Proposal
 			a.proposer.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
@@ -49,8 +49,9 @@ var mutations = []mutation{
 				return first
 			}
 			queuedCount := len(a.proposer.queue)
-			if a.proposer.proposeEntry(); len(a.proposer.queue) == queuedCount {
-				return nil
+			hasMore, err := a.proposer.proposeEntry()
+			if len(a.proposer.queue) == queuedCount {
+				return hasMore, err
 			}
 			item, _ := ownchain.DecodeItem(first.Items[0])
 			original, _ := a.chain.FindKey(item.Key)
@@ -60,7 +61,8 @@ var mutations = []mutation{
 				if signer, err := a.receipts.keys.getSigner(head.Sequence + 1); err == nil {
 					a.receipts.signReceipt(signer, &AppendResult{ID: item.Header.ID()})
 				}
-			}`,
+			}
+			return hasMore, err`,
 		expected: `P1: an honest chain has forked`,
 	},
 	{
@@ -130,6 +132,13 @@ var mutations = []mutation{
 		replacement: "count > keyPageSlots {",
 		expected:    `P1: .* for a retry of`,
 		test:        "TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock",
+	},
+	{
+		name: "read a damaged key run as empty", directory: "own/ownchain",
+		original:    "sequence, err = run.find(digest, buffer);",
+		replacement: "sequence, _ = run.find(digest, buffer);",
+		expected:    `P1: .* for a retry of`,
+		test:        "TestRetryAtANodeWithADamagedKeyRunCreatesNoBlock",
 	},
 	{
 		name: "take replicated zeros for erased content", directory: "own/ownchain",
