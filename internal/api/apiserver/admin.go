@@ -23,7 +23,7 @@ func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
-	if err := checkActivatedFormat(request.GetUpdate()); err != nil {
+	if err := checkActivatedFormat(request.GetUpdate(), s.Replica.Status().Links); err != nil {
 		return nil, err
 	}
 	if err := s.awaitSiblingUpdates(ctx); err != nil {

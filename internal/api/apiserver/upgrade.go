@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/roster"
 )
@@ -28,17 +29,28 @@ func (s *adminService) FinalizeUpgrade(
 	return &lacev1.FinalizeUpgradeResponse{FinalizedVersion: uint32(protocol.Current)}, err
 }
 
-// checkActivatedFormat refuses an activation that would leave this node, and every node of its release, not ready.
-// No amendment lowers the format again.
-func checkActivatedFormat(update []byte) error {
+// checkActivatedFormat refuses an activation that this node or a linked one cannot follow. No amendment lowers the format
+// again. A node of protocol.V4 would even stay ready while it drops updates.
+func checkActivatedFormat(update []byte, links []replica.LinkStatus) error {
 	amendment, err := roster.DecodeUpdate(update)
 	if err != nil {
 		return newInvalidArgument("update: %v", err)
 	}
-	if activation := amendment.ActivateFormat; activation != nil && activation.Version > roster.LatestFormat {
+	activation := amendment.ActivateFormat
+	if activation == nil {
+		return nil
+	}
+	if activation.Version > roster.LatestFormat {
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"the update activates format %d, and this node reads only up to format %d; upgrade all members first",
 			activation.Version, roster.LatestFormat)
+	}
+	for _, link := range links {
+		if activation.Version > 1 && link.Version < protocol.V5 {
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"the update activates format %d, and node %s has protocol version %d; upgrade all members first",
+				activation.Version, link.Peer, link.Version)
+		}
 	}
 	return nil
 }

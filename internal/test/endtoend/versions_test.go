@@ -15,7 +15,8 @@ func TestUpgradeIsShownAndBackupsFollowItsFinalization(t *testing.T) {
 	t.Parallel()
 	releases := listReleases(t)
 	release := buildRelease(t, releases[len(releases)-1])
-	o := startReleasedNetwork(t, release, 2)[0]
+	organizations := startReleasedNetwork(t, release, 2)
+	o := organizations[0]
 	o.appendRecord()
 	archiveDirectory := t.TempDir()
 	for nodeIndex := range o.Nodes {
@@ -37,6 +38,14 @@ func TestUpgradeIsShownAndBackupsFollowItsFinalization(t *testing.T) {
 	o.waitForStatusLine(`^Peers with a node below version 5: org-1$`)
 	o.waitForMonitoring(0, "/metrics", http.StatusOK, "lace_peer_protocol_version{peer=\""+o.ID+"/1\"} 5\n")
 	o.waitForMonitoring(0, "/metrics", http.StatusOK, "lace_finalized_version 4\n")
+
+	activation := filepath.Join(t.TempDir(), "amendment.json")
+	genesis := "--genesis=" + filepath.Join(filepath.Dir(o.Profile), "..", devnet.GenesisName)
+	runLace(t, "amendment", "propose", "activate-format", "2", genesis, "-o", activation)
+	for _, governor := range organizations {
+		runLace(t, "amendment", "sign", activation, "--key", governor.getRootKeyPath(), genesis)
+	}
+	requireLaceFails(t, "has protocol version 4", "--profile", o.Profile, "amendment", "submit", activation)
 
 	before, after := filepath.Join(t.TempDir(), "before.tar"), filepath.Join(t.TempDir(), "after.tar")
 	runLace(t, "--profile", o.Profile, "backup", before)
