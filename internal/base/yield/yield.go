@@ -43,3 +43,12 @@ func ToPoller() {
 	end := time.Since(startedAt)
 	dueAt.Store(int64(end + min(max(end-start, minInterval), maxInterval)))
 }
+
+// BeforeBlockingCall is ToPoller for a goroutine that makes many short blocking calls, each of which keeps the P. It
+// needs little CPU time, so it yields every time.
+func BeforeBlockingCall() {
+	if isEnabled.Load() {
+		getWaiter()()
+		runtime.Gosched()
+	}
+}
