@@ -58,12 +58,27 @@ states and the index a sixth. All three nodes store every decision's state, at a
 
 ## A long peak
 
-`decision-peak.json` beside an index of 200 million synthetic entries needs about 60 GB for its 30 minutes, so only its start was run, once each.
+`decision-peak.json` beside an index of 200 million synthetic entries takes 45 GB in its 30 minutes: 6.3 for the graph of each node and of the simulated members,
+and the rest for the three indexes and their merges. At first only its start was run, once each.
 
 | First and last sixth of the run | Visibility p99, ms | Decision p99 | Erasure p99 | Cores |
 |---|---|---|---|---|
 | `e5fe6420`, 72 s | 327; 296 | 488; 555 | 113; 260 | 0.69; 0.93 |
 | New, 144 s | 207; 212 | 334; 352 | 27; 25 | 0.58; 0.57 |
+
+Two whole runs followed, on tmpfs:
+
+| First and last five minutes | Visibility p99, ms | Decision p99 | Erasure p99 | Cores |
+|---|---|---|---|---|
+| `390d714a`, four cores that other jobs also used | 334; 690 | 526; 1,172 | 183; 264 | 0.58; 0.64 |
+| `b22e453b`, a 16-core VM | 169; 204 | 301; 337 | 18; 32 | 0.532; 0.528 |
+
+The first run's tails are those of the other jobs, and its CPU time led to the [paced merges](reference-index.md). The second misses the 10% for all three p99s, and is invalid: the
+simulated members stalled for over 1 s twice, once for 2.5 s in the last window, which is almost 1% of its samples. Its nodes ran above speed 1, so the [adaptive speed](speed.md) held the CPU time
+constant and turned any slowdown into latency. Windows of 5 s had p99s of 120 to 205 ms in both periods, but more high ones in the last.
+
+The profiles of minutes 3 and 27 point to the host. Work that cannot grow took longer: hashing the ranges 29%, and flushing the index 13%. What can grow rose no more: merges and
+lookups 9%, and the stored states 12%. Visibility was already at 185 ms in minute 24, between two large merges. One run cannot exclude the product, though; repeat it at a fixed speed.
 
 ## The mixed peak
 
@@ -98,3 +113,16 @@ The adaptive speed spends nothing here. All runs had 42 to 45 ticks and 3,570 ra
 
 `uneven-165.json`, with two real organizations on four cores and all their nodes stopped for 45% of the time, broke no promise: no node was over 2.2 s behind outside
 the partition, and all 6,029 erasures completed within 1.1 s.
+
+### On a disk
+
+tmpfs hid a stall. On a disk, appends took up to 0.4 s every 12 s once the erasures had begun. I suspected the bursts of overwrites, but timed them at a few milliseconds. The period was that of
+the erasure check, which reads 2,000 regions back from the device. Each read is too short for the runtime to hand over the only P, so every step of an append waited for a time slice.
+
+| Whole runs on a shared machine and disk | Acknowledgement p99, ms | Its worst 5 s | Erasure p99 |
+|---|---|---|---|
+| No yield | 192; 179 | 408; 370 | 290; 207 |
+| `yield.ToPoller` before each read, which gives the check as much time as the others had | 102; 101; 161 | 184; 168; 232 | 140; 122; 197 |
+| **A yield at every read** | 104; 87 | 178; 131 | 137; 106 |
+
+These rows were not alternated. Some of the stall remains, and the last change has not run on an idle machine.
