@@ -17,7 +17,8 @@ root, about 55 bytes. Metadata is stored twice, because no neighbor can supply i
 
 **Commit** (`graph/maintenance`). The leader builds the segment as blocks arrive, uploads it, and offers it to one sibling. That reads
 every byte back, checks hashes, signatures and closure, rebuilds the segment and compares the root, and requires its own store to hold the
-heads. The leader then proposes `ItemArchive{previous, next}`, a compare-and-swap. Raft is the only fence: the store needs no conditional write.
+heads. Up to three segments are on their way at once, so each sibling verifies one while the leader builds the next: one at a time took 4 s, and fell behind the tagged peak.
+The leader then proposes `ItemArchive{previous, next}`, a compare-and-swap. Raft is the only fence: the store needs no conditional write.
 
 **Floor** (`graph/blockstore/floor*.go`). A node's floor is the end of one archive segment whose whole past it holds. Its log, for every
 reader, is *the archive up to the floor, followed by the local log less the blocks below the floor*. Both parts are in causal order. Local
@@ -31,23 +32,22 @@ needed about ten changed lines between them.
 - The archive numbers its own branches. A node stores which local branch holds each archived head, and derives *pieces* from that: runs that
   are on one branch on both sides. They translate lookups in one direction and scans in the other. Without forks there is one per creator.
 - A view of an event loop reads only the cache. A miss returns `ErrArchiveUnavailable`, which the gate and the fork detector already
-  retried for the second directory, and queues the read for one of 48 jobs. The simulator fails a run in which a loop makes a request.
+  retried for the second directory, and queues the read for one of 96 jobs. The simulator fails a run in which a loop makes a request.
 
 **Old pointers.** Every honest chain soon depends on every other through tips, so a pointer that a node cannot check stalls all that it shows.
 
-- The gate checks one pointer at a time. Once it blocks on the archive, it keeps 16 reads open for that creator's later pointers. That is also the
-  creator's share of the 48 jobs. A pack's pointers are read 64 at a time.
+- The gate checks one pointer at a time. Once it blocks on the archive, it keeps 48 reads open for that creator's later pointers. That is also the
+  creator's share of the 96 jobs. A pack's pointers are read together.
 - If a read fails or takes 400 ms, the node asks a neighbor for the blocks from the target up to a head that it has pinned in `graph/heads/`, and
   hashes them. It pins the heads of every 2^k-th segment, up to 8,192 files: every segment for 6 billion blocks, a walk of 110 KB.
 - A neighbor's catch-up below the floor has four jobs of its own. With the single job of a one-core node, a store that hangs would have stopped
   the siblings' fetches for 13 s at a time.
 - After a timeout the store's client fails all requests for a second, and then lets one through. Without the pause each request of a
   sequential loop became the trial, and took 5 s.
-- Tips follow at most 50 distinct pointers below the floor per second and creator (`quota.OldPointerPacer`), a third of what a node checks.
-  A flood then delays only its creator. This holds among members with about the same window, and until someone references the flood.
+- Every member [paces its tips and references](old-pointers.md) behind such pointers. The table of options below has the first decision.
 
-**Skipping.** An empty node, or one far behind, asks each sibling for a committed segment that the sibling holds, 1 GiB before the archive's end.
-If the archive up to there has every local block, the node leaves a request file, opens its storage again, and builds its graph from that segment's
+**Skipping.** An empty node, or one far behind, asks each sibling for a committed segment that the sibling holds, 768 MiB before the archive's end.
+If the archive up to there has every local block, the node [reads those segments back](bugs/840-skip-discards-last-copy.md), leaves a request file, opens its storage again, and builds its graph from that segment's
 state, with the archive's branches. The same code restarts a store whose log was cut inside the shared segments. Skipping to the very end would
 send every pointer to a block of the last minutes, thousands per second, to the store.
 
@@ -93,6 +93,26 @@ One run each, on four shared cores, with SeaweedFS behind 100 ms. [experiments/a
 
 These runs precede the read-back of bug 750. With it, 180 s with a window of 128 MiB had at most 117 MiB in `graph/`, and a p99 of 118 ms.
 A lookup without any cache takes 0.39 ms of CPU. Nothing ran on Amazon, on separate machines, or beyond 34 million blocks.
+
+### With the [index](archived-index.md) in the archive
+
+One run each, on four cores, with one-core nodes under the peak load. The store was a minimal S3 server over files, with 100 ms per request, since SeaweedFS took too much of the fourth core.
+The generated histories have full ranges, of 34 bytes per block.
+
+| What | How | Result |
+|---|---|---|
+| Drain | `replacement-500.json`, with the faults 90 s earlier | 530 segments at 0.97 s each, a million blocks/s. Visibility p99 156 ms meanwhile; 485 MiB. Then 2.9 GiB local, in a window of 3 |
+| Restart at 520 million blocks | The same run, 1 s after a kill, from the start message until ready | 0.53, 0.90, 0.94 s |
+| Replacement there | The same run | **62, 64, 44 s**, of which the own log 4 to 10. The drain had not ended, so the nodes fetched 55 to 75 million blocks instead of 24, and the three overlapped |
+| At 20 million | `replacement-20.json` | Restart 0.59, 0.81, 0.68 s. Replacement 11.0, 9.7, 16.4 s, of which the own log 1.0 to 1.5; too short for a skip |
+| CPU with a tag in every block | 50 s profiles of `flood.json` | 0.044 core at the leader and 0.043 to 0.049 at each sibling, with the read-back and the transfers |
+| Replacement in a small window | Tagged, 256 MiB, 8 million blocks | 9.5 s. It was 56 s while the siblings served it from their archive, and a pack's pointers were read 64 at a time |
+| Upgrade | The fourth release moves 20 million blocks to a second directory; rolling upgrade, then finalization | Empty 25 s later, p99 153 ms. `lace check` then read 24.5 million archived blocks and the local files in 19.5 s |
+
+The restart's second had gone to the siblings' backoff, which is now 100 ms while a port is closed. The mover is gone. A restore still fills a second directory, since an old backup can exceed the local disk.
+
+**Not measured:** `outage.json`, `new-member.json`, and a replacement at 500 million blocks after the drain. SeaweedFS did not start on the machine for them. A new member's archive grows by at most a segment per second, so beyond that
+rate its disk fills, and then the rules of a full disk pace it.
 
 ## Traps
 

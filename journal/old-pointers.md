@@ -1,0 +1,37 @@
+# A flood of pointers to old blocks
+
+## Problem
+
+A node checks each pointer to an archived block with a request. Only nodes with a floor [paced their tips](archive.md), so a member with more local history, or any application's reference, pointed to
+a flood at once. Every chain soon depended on it: 10 s for all blocks, and 28 s in `flood.json` with simulated members that did not pace.
+
+## Decision
+
+Every member follows one rule (`quota.OldPointerPacer`), whatever it stores. A pointer is old if 16 segments follow its target. Each creator's old pointers are released at 160 per second, a
+member's whole peak rate, and a block that points to a held one is held as long. Tips stay behind the release. A reference waits up to 0.5 s, and is otherwise `unavailable`, which clients retry.
+Nothing is refused at admission, and a flooder's own appends succeed.
+
+| Rejected | Why |
+|---|---|
+| Pacing the admission | All nodes then run at exactly the flood's release rate, and one that restarts never catches up. Catch-ups need a waiver, which an accomplice gets too |
+| Letting the reference pass after a timeout | With 10% references, every chain names the flooder within 20 s |
+| Trusting a sibling's check | Every node verifies a block itself |
+
+## Traps
+
+- **A catch-up looks like a flood.** A day of permitted pointers arrives in seconds, and would hold everyone for 15 hours. So the pacer's clock jumps to the median of the active members' release
+  times. That also ends the holds when most members run the previous release.
+- **Siblings check a flood at different speeds.** The slower one counted as stale, refused its watches and lost its readiness. A report now names the held creators, which count toward no staleness.
+  A survey, which declares blocks lost, still needs all.
+- **The gate examined all pending pointers after each read**, for 0.13 core. Reports of concurrent reads are now joined.
+- The simulated members and the store shared one core, which the store's 1,800 requests per second saturated. That run's 834 ms were mostly before the nodes' links.
+
+## Measurements
+
+`flood.json`: the tagged peak with 10% references, a window of 256 MiB, 100 ms per request, and 1,000 old pointers per second for 7 s. One run, whose content audit was cut short.
+The other members' visibility p99 was 143 ms before the flood and 301 ms in the 30 s from its start. All 40,212 appends were acknowledged, the slowest after 26 s.
+
+## What is left
+
+A node that restarts forgets the holds, and can point to the flood. Its own chain is then late at the nodes that read an archive, and the others hold it. The limit is per creator, so about five
+flooders saturate a node.
