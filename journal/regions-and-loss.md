@@ -68,3 +68,21 @@ With 20 random peers the best path is within 3 to 32 ms of a direct link, so pee
 built. All six regions at once need 22 cores, and were not run.
 
 That conclusion was wrong: see [regional-peers](regional-peers.md) and [hedged-subscriptions](hedged-subscriptions.md).
+
+## Where the time goes, with all six regions
+
+An idle 32-core VM. With 24 real organizations and one entry, the mean ms on the path to the last node were, beside 117 of link delay: acknowledgement 5, publication 4, waiting for
+reads 9, verifying and sending 4, causal gate 0.4, fsync 7, and second holder 4. So routes and the gate cost almost nothing. **The 123 ms came from speed 1**: on four shared cores, the
+publication took up to 80 ms and each tick 20. With six real organizations, the simulated members' one replica had also limited the rate to 4,500 ranges/s, and its tick had added to each
+path. Both are corrected in `lacebench`, so most of the gain without loss is one of measurement.
+
+| Visibility p99, and beyond the best path, in ms | No loss | 0.1% | 1% |
+|---|---|---|---|
+| `regions-24`, failover | 211, 79 | 354, 230; 378, 249 | |
+| Hedges | 197, 73 | 349, 226 | 426, 295 |
+| **Hedges and two entries** | | 201, 68 | 288, 167 |
+| `six-regions`, hedges | 220, 84 | 328, 210 | |
+| The same, with regional peers | 196, 66 | 200, 71 | |
+| **Hedges and two entries**, three runs | 207 to 214, 67 to 78 | 226 to 232 | |
+
+The other rows are single runs, at 0.5 to 0.7 of the duration. No run had 300 real organizations with loss.
