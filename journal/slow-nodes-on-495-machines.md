@@ -75,3 +75,7 @@ The long tail, from 90% to the last node, is 224 ms at the median. The last node
    | Proof at the last node, s | 1.5 | 0.9 | 15 |
    | Erasures that never finished | 0 | 0 of 226,702 | Over 1% |
 4. No. The nodes logged 549 and 552 new leaders, the first elections included, against 1,282.
+
+## A second set of VMs
+
+With two entries as the default, and ticks that yield to appends: do three alternating runs confirm the gain, and does the acknowledgement follow?
