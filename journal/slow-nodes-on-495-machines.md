@@ -79,3 +79,35 @@ The long tail, from 90% to the last node, is 224 ms at the median. The last node
 ## A second set of VMs
 
 With two entries as the default, and ticks that yield to appends: do three alternating runs confirm the gain, and does the acknowledgement follow?
+
+`00c980b2`, by the same method. The runs alternated: relay, new, old. The audits again timed out, and no check found a violation.
+
+| p99 in ms, three runs | Median node | Last organization | Last node | Acknowledged, p50; p99 | Node, CPU ms/s | New leaders logged |
+|---|---|---|---|---|---|---|
+| Relay | 165, 171, 179 | 451, 535, 451 | 514, 624, 543 | 3.5; 23, 30, 43 | 156 | |
+| **New** | 205, 204, 192 | **334, 285, 260** | 1,185, 1,205, 1,179 | 8.4 to 8.9; 67, 56, 57 | 303, 293, 293 | 690, 624, 684 |
+| `e5fe6420` | 222, 253, 243 | 401, 493, 457 | 1,472, 2,082, 679 | 12.6 to 13.5; 58, 70, 63 | 343, 343, 339 | 1,250, 1,361, 1,302 |
+
+**The last organization is at 0.53 to 0.74 of the relay's time.** The acknowledgement's median fell by a third, and its p99 hardly. `mixed-165.json`, once, held all its limits: 358 ms at
+the last organization, 97 for the acknowledgement, 123 for erasures, and at most 3 s at any node.
+
+| Second new run, p50 / p99 in ms | Half of the nodes | 90% | 99% | Last |
+|---|---|---|---|---|
+| Acknowledged: 9 / 58. Published: 42 / 111 | | | | |
+| Read from a link | 117 / 193 | 140 / 219 | 164 / 246 | 211 / 697 |
+| Verified | 120 / 196 | 145 / 224 | 174 / 262 | 270 / 1,018 |
+| Durable | 125 / 200 | 151 / 228 | 196 / 308 | 321 / 1,185 |
+| **Readable** | 129 / 204 | 156 / 233 | 208 / 330 | **343 / 1,205** |
+
+The median VM spent 307 ms/s in the node, 61 in the load generator and 257 in the tunnel and the kernel; 25 were withheld, and 335 idle.
+
+## What stands in the way
+
+- **The last node is one VM.** Here it was last for 35% of the blocks, lost 574 ms/s to its host, and had 31 left idle. 99% of the nodes are within 330 ms. The relay
+  needs 0.35 core, so it fits what such a VM gets; a node with its tunnel and load generator needs 0.62.
+- **The CPU time is spread thin.** In the profile, only the signatures stand out. [Compiler and memory](runtime-levers.md) gave 2 to 5%, and the append path under a tenth of its share.
+  Reaching 1.3 times the relay would take about 90 ms/s more.
+
+## Wrong guess
+
+That the gain of two entries would reach the last node. They give an organization a second way in, but a VM without CPU time is late by either.
