@@ -28,3 +28,16 @@ once the node has waited for its source, so a receiver that is the bottleneck fe
 acknowledgements took 2 to 5 s. I kept no logs. With one real organization among simulated members, the same backlog took 11.7 s before this change, at 0.65 µs per block and with the nodes 83% busy, and 10.7 s after it: one run each. That new member's first receipts came 0.6 s after its links opened.
 
 My first cut was a job of its own behind the builds, and so took as long as the interval. It is now part of the next selection.
+
+## A regression that was probably the benchmark's
+
+On an idle 32-core VM, at a quarter of its length, `catch-up-under-load.json` took 18 s at `390d714a` and did not finish at `2a60b4bf`, with one entry or two (one run each).
+The logs of a local run had failed handshakes and silent links beside nodes that were 85% idle. Its 30 pinned nodes leave two cores to `lacebench`, whose proxy carries every link.
+
+| With seven organizations, two alternating runs | Catch-up, s | Longest acknowledgement, s | Cores of `lacebench` |
+|---|---|---|---|
+| `390d714a` | 18.1, 11.5 | 6.5, 2.8 | 3.4, 2.7 |
+| `2a60b4bf` | 13.2, 11.6 | 3.0, 2.5 | 2.9, 2.9 |
+
+So the product did not get slower where the benchmark has its three cores, and it still misses 10 s. Why the later commit suffers more beside a saturated proxy is not established.
+The runs in which nothing was acknowledged were not reproduced.
