@@ -1,5 +1,5 @@
-// Package internal_test checks the import rules between the layers of the tree. Each rule is a pair of path prefixes,
-// so it covers a new package without an edit.
+// Package internal_test checks the links of the manual, and the import rules between the layers of the tree. Each rule
+// is a pair of path prefixes, so it covers a new package without an edit.
 package internal_test
 
 import (

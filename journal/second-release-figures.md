@@ -4,7 +4,7 @@ These are the figures of `92605c6` and shortly before, as its manual gave them. 
 the first is from `8dc9829`, and the second from earlier code on another set of VMs. `lacebench relay` exists only up to that
 release; [simulated members](simulated-members.md) replaced it.
 
-[Benchmarking](../docs/benchmarking.md) explains the tools and metrics. Figures come from one run unless stated. Those marked † are from the
+[Benchmarking](../docs/development/benchmarking.md) explains the tools and metrics. Figures come from one run unless stated. Those marked † are from the
 first release or earlier.
 
 | Hardware | Description |

@@ -1,5 +1,5 @@
 // Command lacebench runs a workload against real lace nodes, on one machine or
-// on many, and checks its limits and every answer. See docs/benchmarking.md.
+// on many, and checks its limits and every answer. See docs/development/benchmarking.md.
 package main
 
 import (

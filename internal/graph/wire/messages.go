@@ -3,7 +3,7 @@
 // all that an audit of what leaves an organization has to read.
 //
 // A frame is a concatenation of messages, each a type byte and its fields.
-// Integers are unsigned varints. docs/protocol.md describes the exchanges.
+// Integers are unsigned varints. docs/development/protocol.md describes the exchanges.
 package wire
 
 import "github.com/salvora/blocklace/block"

@@ -1,7 +1,7 @@
 // Package simulator runs a whole consortium of production nodes on one
 // goroutine, with a simulated clock, network and disks. It checks the promises
 // P1 to P5 while it runs, and a seed reproduces a run exactly.
-// docs/simulator.md describes its use.
+// docs/development/simulator.md describes its use.
 package simulator
 
 import (

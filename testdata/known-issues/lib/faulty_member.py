@@ -1,4 +1,4 @@
-"""A test double for one devnet member. It speaks docs/transport.md and docs/protocol.md with that member's own keys."""
+"""A test double for one devnet member. It speaks docs/development/protocol.md with that member's own keys."""
 
 from ed25519_reference import sign_message
 from lacetest import *

@@ -1,7 +1,7 @@
 // Package workload defines the benchmark workload file and everything that its
 // seed determines: the topology, the arrival times and the payloads. It is
 // pure, so separate machines derive the same run from the same file.
-// docs/benchmarking.md describes every field.
+// docs/development/benchmarking.md describes every field.
 package workload
 
 import (
