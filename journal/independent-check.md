@@ -302,7 +302,7 @@ together they cover all 49 kinds. Neither recorded a host stall.
 | 3101 | even | 27 | 63,795 | 7,600 | 1.22 s | 1.22 s | 0 |
 | 3102 | odd | 25 | 40,184 | 6,866 | 2.26 s | 0.83 s | 0 |
 
-These runs cover no later commit. Besides the check's [limits](../docs/promises.md#the-independent-check), they leave these new promises unchecked:
+These runs cover no later commit. Besides the check's [limits](../docs/development/independent-check.md), they leave these new promises unchecked:
 
 - Storage: a failed archive, the conversion of packs, a lost overwrite, a backup of a zeroed record, and files of earlier releases.
 - Signing: siblings that derive different hashes, and a PKCS #11 token that returns.

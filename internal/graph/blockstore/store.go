@@ -16,8 +16,8 @@
 //
 // Open reads the newest checkpoint and replays the segments after it, so its
 // cost does not depend on the history's size. A Store starts no goroutine,
-// reads no clock and does all I/O through vfs.FS. docs/storage.md specifies the
-// formats.
+// reads no clock and does all I/O through vfs.FS. docs/development/block-store.md
+// specifies the formats.
 package blockstore
 
 import (

@@ -10,7 +10,7 @@ import (
 // Span is the interval between two points on the path of an append or of a block.
 type Span uint8
 
-// docs/operations.md defines the spans. Those from AppendQueue to AppendSigning add up to AppendTotal.
+// docs/troubleshooting.md defines the spans. Those from AppendQueue to AppendSigning add up to AppendTotal.
 const (
 	AppendTotal Span = iota
 	AppendQueue
