@@ -121,7 +121,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	wire.SendBulk(source.link, request)
 	// Each pack has a signature of every creator, so the small ones that the first credit implies would take a slow
 	// node several times as long.
-	if f.options.Table.IsReadingLate() {
+	if f.options.Table.OwnDelay.IsReadingLate() {
 		wire.SendBulk(
 			source.link,
 			&wire.FetchCredit{FetchID: current.id, PackBytes: uint64(min(2*window, slowNodePackBytes))},
@@ -130,7 +130,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 }
 
 func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Time) int64 {
-	if f.options.Table.IsCongested(now) {
+	if f.options.Table.Congestion.IsCongested(now) {
 		return minWindowBytes
 	}
 	// A source that has delivered nothing gets little memory. Beside another fetch, this node's link may be what is slow.
@@ -201,7 +201,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		return
 	}
 	isOutside := !source.neighbor.IsSibling()
-	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
+	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.Backlog.IsLiveSuspended()
 	isOverdrawn := f.isOverdrawn(source)
 	for index := len(current.packs) - 1; index >= 0 && current.packs[index].seenAt.IsZero(); index-- {
 		current.packs[index].seenAt = now
@@ -289,7 +289,7 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		}
 		for _, signed := range group {
 			if creator, isKnown := f.options.Table.FindCreator(signed.Creator); isKnown {
-				f.options.Table.RecordPackedBlocks(source.neighbor, creator, signed.Count, now)
+				f.options.Table.Backlog.RecordPackedBlocks(source.neighbor, creator, signed.Count, now)
 			}
 		}
 		err = f.options.Host.CommitPack(source.link.Peer(), group, relayable)
@@ -337,11 +337,11 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	}
 	current.credit += credit
 	packCount := int64(packsPerWindow)
-	if f.options.Table.IsCongested(f.options.Loop.Now()) {
+	if f.options.Table.Congestion.IsCongested(f.options.Loop.Now()) {
 		packCount = congestedPacksPerWindow
 	}
 	packBytes := current.window / packCount
-	if f.options.Table.IsReadingLate() {
+	if f.options.Table.OwnDelay.IsReadingLate() {
 		packBytes = max(packBytes, min(2*current.window, slowNodePackBytes))
 	}
 	wire.Send(source.link, &wire.FetchCredit{
@@ -394,7 +394,7 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	f.leavePipeline(source, now)
 	source.cancelFetch()
-	if current.isOutsideBacklog && current.isUseful && current.hasEnded && f.options.Table.IsStarved() {
+	if current.isOutsideBacklog && current.isUseful && current.hasEnded && f.options.Table.Backlog.IsStarved() {
 		f.pausedUntil = now.Add(min(now.Sub(f.lastStartAt).Abs()/fetchTimePerPause, maxStarvedPause))
 	}
 	if current.isUseful && (current.hasEnded || current.hasRefused) {

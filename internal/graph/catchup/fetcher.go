@@ -174,7 +174,7 @@ func (f *Fetcher) RemoveSource(source *Source) {
 // IsFetchingBacklog reports whether a backlog is being fetched from another organization. That includes a starved
 // node's pause, in which a sibling would otherwise start on the same blocks.
 func (f *Fetcher) IsFetchingBacklog() bool {
-	isPausing := f.options.Table.IsStarved() && f.options.Loop.Now().Sub(f.pausedUntil).Abs() < maxStarvedPause
+	isPausing := f.options.Table.Backlog.IsStarved() && f.options.Loop.Now().Sub(f.pausedUntil).Abs() < maxStarvedPause
 	return isPausing || slices.ContainsFunc(
 		f.sources,
 		func(source *Source) bool {
@@ -333,7 +333,7 @@ func (f *Fetcher) mayHedge(now time.Time) bool {
 
 // isBacklog reports whether the siblings coordinate the fetch of a lead.
 func (f *Fetcher) isBacklog(lead uint64) bool {
-	return lead >= backlogBlockCount || f.options.Table.IsLiveSuspended()
+	return lead >= backlogBlockCount || f.options.Table.Backlog.IsLiveSuspended()
 }
 
 // hasBacklog reports whether some neighbor is ahead by a backlog.
@@ -393,7 +393,7 @@ func (f *Fetcher) isAcrossChain(source *Source) bool {
 // needsChain reports that a backlog passes from the node that fetches it to the next node index and on to the third,
 // so that no node sends it twice. Otherwise both siblings take it from the first, which saves a hop.
 func (f *Fetcher) needsChain() bool {
-	return f.options.Table.IsCongested(f.options.Loop.Now()) ||
+	return f.options.Table.Congestion.IsCongested(f.options.Loop.Now()) ||
 		slices.ContainsFunc(f.sources, func(source *Source) bool { return source.neighbor.Lead() >= longBacklogBlockCount })
 }
 
@@ -409,7 +409,7 @@ func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 		return false
 	}
 	missingCount := f.options.Table.CountMissing(source.target, f.options.Table.Committed)
-	minRate := max(minBlocksPerSecond, f.options.Table.GetMeshRate())
+	minRate := max(minBlocksPerSecond, f.options.Table.Traffic.GetMeshRate())
 	expectedCount := min(source.missingCount/4, uint64(elapsed.Seconds()*minRate))
 	if source.checkedAt.IsZero() || missingCount == 0 {
 		source.target, missingCount = source.neighbor.CopyFrontier(), lead

@@ -56,7 +56,7 @@ func (f *Fetcher) startsPipeline(source *Source) bool {
 
 // advancePipeline cuts the first fetch, or starts one after the last.
 func (f *Fetcher) advancePipeline(now time.Time) {
-	if len(f.pipeline) == maxPipelineLength || f.options.Table.IsCongested(now) {
+	if len(f.pipeline) == maxPipelineLength || f.options.Table.Congestion.IsCongested(now) {
 		return
 	}
 	if len(f.pipeline) > 0 {

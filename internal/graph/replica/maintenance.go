@@ -24,7 +24,7 @@ func (r *Replica) createMaintainer() {
 		Finalized:     r.options.Finalized,
 		IsCatchingUp:  r.IsCatchingUp,
 		ListNeighbors: r.listMaintenanceNeighbors,
-		GetMeshRate:   r.table.GetMeshRate,
+		GetMeshRate:   r.table.Traffic.GetMeshRate,
 		IsOverloaded:  r.IsOverloaded,
 		IsLowOnSpace:  r.ingester.isLowOnSpace,
 		// Pending ranges may point into what was restored.

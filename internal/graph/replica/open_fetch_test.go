@@ -146,7 +146,7 @@ func TestPeerThatKeepsAFetchOpenStopsNeitherACatchUpNorSubscriptions(t *testing.
 				t.Errorf("an honest block takes %v, expected at most 10 s", worst)
 			}
 			for _, n := range m.nodes[:3] {
-				if n.table.IsLiveSuspended() {
+				if n.table.Backlog.IsLiveSuspended() {
 					t.Errorf("%v has not resumed its subscriptions", n.peer)
 				}
 			}

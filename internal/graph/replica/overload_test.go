@@ -144,7 +144,7 @@ func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
 				if entry.fetcher.IsFetchingBacklog() {
 					m.links.Heal()
 				}
-				return first.table.IsLiveSuspended()
+				return first.table.Backlog.IsLiveSuspended()
 			})
 			if isSuspended {
 				t.Error("the first node has suspended its subscriptions")
@@ -165,7 +165,7 @@ func TestPacksOfASiblingThatIsBehindDoNotSuspendTheNode(t *testing.T) {
 			open.source.State.IsFetchingBacklog, open.source.State.IsReceivingBacklog = true, true
 		}
 	}
-	if m.runHeavyLoad(time.Second); healthy.table.IsLiveSuspended() {
+	if m.runHeavyLoad(time.Second); healthy.table.Backlog.IsLiveSuspended() {
 		t.Error("the node has suspended its subscriptions")
 	}
 }

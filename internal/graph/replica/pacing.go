@@ -73,9 +73,9 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
-	p.speed.update(p.getDelay(), p.isCatchingUp.Load() || table.HasQueues(now), now)
+	p.speed.update(p.getDelay(), p.isCatchingUp.Load() || table.Congestion.HasQueues(now), now)
 	p.followNeighbors(links)
-	p.setPublishInterval(findAffordableInterval(table, p.meshPace.RangeRate))
+	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate))
 }
 
 func (p *pacing) setPublishInterval(affordable time.Duration, needsHold bool) {

@@ -17,7 +17,7 @@ const (
 	maxHeldIntervalShare = 0.85
 )
 
-// rangePredictor is implemented by routing.Table.
+// rangePredictor is implemented by routing.Traffic.
 type rangePredictor interface {
 	CountActiveCreators() int
 	PredictRangeRate(interval, hold time.Duration) float64

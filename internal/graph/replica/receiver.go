@@ -72,7 +72,7 @@ func (r *receiver) receiveFromLinks(isSiblingsOnly, isPolling bool, now time.Tim
 		r.hasUnread = true
 		// A peer could leave messages unread at will, and so defer the repair of what it withholds.
 		if isSibling {
-			r.table.RecordUnread(now)
+			r.table.OwnDelay.RecordUnread(now)
 		}
 	}
 }
@@ -195,7 +195,7 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 // mayIngest reports whether a range is stored. One that is not is fetched after the pause like any other gap.
 func (r *receiver) mayIngest(signed *block.Range) bool {
 	// Packs will repeat what a slow node still finds in its queues.
-	if r.pacing.isSlow() && r.table.IsLiveSuspended() && signed.Creator != r.ingester.self.Member {
+	if r.pacing.isSlow() && r.table.Backlog.IsLiveSuspended() && signed.Creator != r.ingester.self.Member {
 		return false
 	}
 	return r.ingester.isExemptFromSpace(signed.Creator) || !r.ingester.isPaused()

@@ -112,7 +112,7 @@ func (s *sender) advertise(recipient *connection, hasUnsentDocuments bool, now t
 	state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: isProgressComplete}
 	if neighbor.IsSibling() {
 		state.IsFetchingBacklog, state.BarredDigest = s.fetcher.IsFetchingBacklog(), s.barred.digest
-		state.IsReceivingBacklog = state.IsFetchingBacklog && s.table.IsReceivingBacklog(now)
+		state.IsReceivingBacklog = state.IsFetchingBacklog && s.table.Backlog.IsReceivingBacklog(now)
 		state.IsTransferring = state.IsFetchingBacklog && s.fetcher.IsTransferring(now)
 	}
 	hasStateChanged := recipient.sentState == nil || state != *recipient.sentState

@@ -29,7 +29,7 @@ func TestNodeThatFetchesABacklogTakesASiblingsFewBlocksAtOnce(t *testing.T) {
 			t.Fatal("no node fetches a backlog with its subscriptions suspended")
 		}
 		fetcherIndex = slices.IndexFunc(nodes, func(n *node) bool {
-			return n.fetcher.IsFetchingBacklog() && n.table.IsLiveSuspended()
+			return n.fetcher.IsFetchingBacklog() && n.table.Backlog.IsLiveSuspended()
 		})
 	}
 	fetching, holder := nodes[fetcherIndex], nodes[(fetcherIndex+1)%len(nodes)]

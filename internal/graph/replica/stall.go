@@ -50,7 +50,7 @@ func (s *statusReporter) updateStall(now time.Time) {
 		}
 	}
 	hasUnsynced := committedCount > exposedCount
-	if exposedCount != state.exposedCount || state.advancedAt.IsZero() || !hasUnsynced && !s.table.IsBehind() {
+	if exposedCount != state.exposedCount || state.advancedAt.IsZero() || !hasUnsynced && !s.table.Backlog.IsBehind() {
 		if state.current.Cause != "" {
 			s.logger.Info("the node advances again", "stall_duration", now.Sub(state.advancedAt))
 		}

@@ -161,7 +161,7 @@ func (t *ticker) measureLateness(now time.Time) {
 	if t.isContinuous {
 		elapsed, interval := max(now.Sub(t.startedAt), 0), t.pacing.getInterval()
 		t.lateness = max(min(elapsed-interval, now.Sub(t.idleSince)), 0)
-		t.table.RecordTick(elapsed, t.pacing.tickInterval)
+		t.table.OwnDelay.RecordTick(elapsed, t.pacing.tickInterval)
 	}
 	t.startedAt = now
 }

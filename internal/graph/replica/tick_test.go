@@ -120,7 +120,12 @@ func TestStallWithinAStepLeavesNoFalseQueueOnTheLinks(t *testing.T) {
 		}
 	}
 	m.runLoad(time.Second, listIndexes(organizationCount)...)
-	if hedgeCount := stalled.reporter.collectCounters().Hedges; hedgeCount > 0 || stalled.table.HasQueues(m.Now()) {
-		t.Errorf("the node has opened %d hedges, and HasQueues is %t", hedgeCount, stalled.table.HasQueues(m.Now()))
+	if hedgeCount := stalled.reporter.collectCounters().Hedges; hedgeCount > 0 ||
+		stalled.table.Congestion.HasQueues(m.Now()) {
+		t.Errorf(
+			"the node has opened %d hedges, and HasQueues is %t",
+			hedgeCount,
+			stalled.table.Congestion.HasQueues(m.Now()),
+		)
 	}
 }

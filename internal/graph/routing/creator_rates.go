@@ -19,8 +19,8 @@ func (r *creatorRates) addCreator(blockCount uint64) {
 // PredictRangeRate returns the ranges per second of all active creators, if each publishes no sooner than interval
 // after its previous range, and no sooner than hold after the range's first block. Blocks are taken to arrive at
 // random. An active creator that the last measurement has missed, as in a partition, counts as a busy one.
-func (t *Table) PredictRangeRate(interval, hold time.Duration) (rate float64) {
-	rates, missedCount := &t.load.creatorRates, t.CountActiveCreators()
+func (t *Traffic) PredictRangeRate(interval, hold time.Duration) (rate float64) {
+	rates, missedCount := &t.creatorRates, t.CountActiveCreators()
 	for blockCount, creatorCount := range rates.creatorCounts {
 		if creatorCount > 0 {
 			gap := rates.period.Seconds() / float64(blockCount)

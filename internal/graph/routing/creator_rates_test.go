@@ -17,9 +17,9 @@ func TestPredictedRangeRateMatchesACreatorWithRandomBlocks(t *testing.T) {
 				publishedAt += max(interval, random.ExpFloat64()/float64(blocksPerSecond)+hold)
 			}
 			f := newFixture(t)
-			f.load.creatorRates.period = time.Second
-			f.load.creatorRates.addCreator(blocksPerSecond)
-			predicted := f.PredictRangeRate(interval*1000*time.Millisecond, time.Duration(hold*float64(time.Second)))
+			f.Traffic.creatorRates.period = time.Second
+			f.Traffic.creatorRates.addCreator(blocksPerSecond)
+			predicted := f.Traffic.PredictRangeRate(interval*1000*time.Millisecond, time.Duration(hold*float64(time.Second)))
 			if actual := float64(rangeCount) / duration; math.Abs(predicted/actual-1) > 0.05 {
 				t.Errorf("%d blocks/s with a hold of %v s give %.2f ranges/s, predicted %.2f",
 					blocksPerSecond, hold, actual, predicted)

@@ -70,7 +70,7 @@ func (t *Table) Repair(now time.Time) {
 		gap.checkAt = now.Add(gapCheckInterval)
 		t.gaps = append(t.gaps, gap)
 		// The replayPeriod of subscriptions that are suspended again is void.
-		if t.load.isLiveSuspended {
+		if t.Backlog.isLiveSuspended {
 			gap.neighbor.stalledAt = now
 		} else if age := now.Sub(gap.openedAt) - extension; age >= 0 {
 			t.repairGap(&gap, age, now)
@@ -91,7 +91,7 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 		return
 	}
 	// While packs outpace the mesh, they close the gap, and a replay would bring the same blocks.
-	if t.getInflow(now) > 0 {
+	if t.Backlog.getInflow(now) > 0 {
 		return
 	}
 	// The parent itself is asked again only after deliveryTimeout, since

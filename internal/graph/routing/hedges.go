@@ -77,11 +77,11 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		}
 	}
 	// A full line delays its busiest links first, which are the siblings'.
-	if t.load.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) && t.hasSecondEntry {
+	if t.Congestion.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) && t.hasSecondEntry {
 		t.SelectParents(now) // The second copies would otherwise fill the queues until the next maintenance.
 	}
 	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
-	isCongested := lateBalance > 1 || t.isQueueForming(now) || t.IsReadingLate()
+	isCongested := lateBalance > 1 || t.Congestion.isQueueForming(now) || t.OwnDelay.IsReadingLate()
 	hasHedges := false
 	for _, neighbor := range t.neighbors {
 		frames := &neighbor.frames

@@ -20,30 +20,30 @@ type packInflow struct {
 
 // RecordPackedBlocks reports that a pack from source adds blockCount blocks of a creator. A chain that no
 // subscription could deliver does not count, so its packs delay no other creator.
-func (t *Table) RecordPackedBlocks(source *Neighbor, index, blockCount int, now time.Time) {
-	creator, gap := &t.creators[index], t.getLiveGap()
+func (b *Backlog) RecordPackedBlocks(source *Neighbor, index, blockCount int, now time.Time) {
+	creator, gap := &b.table.creators[index], b.table.Traffic.getLiveGap()
 	if source.routes[index].held > creator.committed+MaxLiveGapPerCreator {
 		return
 	}
 	count := min(uint64(blockCount), max(gap/inflowSharesPerGap, creator.inflowCount)-creator.inflowCount)
 	creator.inflowCount += count
-	t.load.inflow = packInflow{min(t.getInflow(now)+float64(count), 2*float64(gap)), now}
+	b.inflow = packInflow{min(b.getInflow(now)+float64(count), 2*float64(gap)), now}
 }
 
-func (t *Table) getInflow(now time.Time) float64 {
-	drainRate := inflowRatio * float64(t.getLiveGap()) / liveGapPeriod.Seconds()
-	return max(t.load.inflow.blockCount-drainRate*now.Sub(t.load.inflow.updatedAt).Abs().Seconds(), 0)
+func (b *Backlog) getInflow(now time.Time) float64 {
+	drainRate := inflowRatio * float64(b.table.Traffic.getLiveGap()) / liveGapPeriod.Seconds()
+	return max(b.inflow.blockCount-drainRate*now.Sub(b.inflow.updatedAt).Abs().Seconds(), 0)
 }
 
 // IsReceivingBacklog reports that packs bring new blocks faster than the mesh produces them, and that more are
 // advertised. Subscriptions would take the same blocks from neighbors that are catching up too.
-func (t *Table) IsReceivingBacklog(now time.Time) bool {
-	gap := t.getLiveGap()
+func (b *Backlog) IsReceivingBacklog(now time.Time) bool {
+	gap := b.table.Traffic.getLiveGap()
 	// A short backlog ends sooner than a suspension, which delays every other creator.
 	minLead := 2 * gap
-	if t.load.isLiveSuspended {
+	if b.isLiveSuspended {
 		minLead = gap / 2
 	}
-	return t.getInflow(now) > float64(gap/4) &&
-		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > minLead })
+	return b.getInflow(now) > float64(gap/4) &&
+		slices.ContainsFunc(b.table.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > minLead })
 }

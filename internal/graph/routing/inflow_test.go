@@ -35,12 +35,17 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 		f.receive("source", &wire.Progress{Entries: entries})
 		for range 10 {
 			for i := range test.deliveredCreatorCount {
-				f.RecordPackedBlocks(source.Neighbor, firstCreator+i, test.blocksPerSecond/10/test.deliveredCreatorCount, f.now)
+				f.Backlog.RecordPackedBlocks(
+					source.Neighbor,
+					firstCreator+i,
+					test.blocksPerSecond/10/test.deliveredCreatorCount,
+					f.now,
+				)
 			}
 			f.SelectParents(f.now)
 			f.now = f.now.Add(100 * time.Millisecond)
 		}
-		if f.IsLiveSuspended() != test.expected {
+		if f.Backlog.IsLiveSuspended() != test.expected {
 			t.Errorf("IsLiveSuspended is %t after packs with %s, expected %t", !test.expected, name, test.expected)
 		}
 		f.now = f.now.Add(time.Second)
@@ -56,7 +61,7 @@ func TestRepairsWaitOnlyWhilePacksOutpaceTheMesh(t *testing.T) {
 	f.advertise("other", 10)
 	for i := range inflowSharesPerGap {
 		f.AddCreators([]block.MemberID{{byte(3 + i)}})
-		f.RecordPackedBlocks(other.Neighbor, f.CreatorCount()-1, MaxLiveGap/inflowSharesPerGap, f.now)
+		f.Backlog.RecordPackedBlocks(other.Neighbor, f.CreatorCount()-1, MaxLiveGap/inflowSharesPerGap, f.now)
 	}
 	f.advance(liveGapPeriod / 2)
 	f.expectSubscriptions("parent")

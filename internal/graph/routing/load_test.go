@@ -15,7 +15,7 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 	f.advertise("other", 10)
 	var repairAge, stallAge time.Duration
 	for start := f.now; stallAge == 0 && f.now.Sub(start) < 2*maxDeadlineExtension; {
-		f.RecordUnread(f.now)
+		f.OwnDelay.RecordUnread(f.now)
 		f.advance(10 * time.Millisecond)
 		if repairAge == 0 && f.RepairCount > 0 {
 			repairAge = f.now.Sub(start)
@@ -59,8 +59,13 @@ func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
 			f.now = f.now.Add(loadInterval)
 			f.SelectParents(f.now)
 		}
-		if f.getLiveGap() != second.expected {
-			t.Errorf("live gap is %d after increases of %v, expected %d", f.getLiveGap(), second.increases, second.expected)
+		if f.Traffic.getLiveGap() != second.expected {
+			t.Errorf(
+				"live gap is %d after increases of %v, expected %d",
+				f.Traffic.getLiveGap(),
+				second.increases,
+				second.expected,
+			)
 		}
 	}
 }
@@ -119,7 +124,7 @@ func TestActiveCreatorCountFallsByOnePerSecond(t *testing.T) {
 		}
 		f.now = f.now.Add(loadInterval)
 		f.SelectParents(f.now)
-		if count := f.CountActiveCreators(); count != second.expected {
+		if count := f.Traffic.CountActiveCreators(); count != second.expected {
 			t.Errorf("%d creators are active in second %d, expected %d", count, index, second.expected)
 		}
 	}
@@ -131,10 +136,10 @@ func TestSuspensionDoesNotOutlastItsCauseDuringALongChain(t *testing.T) {
 	f.AddCreators([]block.MemberID{{3}})
 	f.receive("parent", &wire.Members{IDs: []block.MemberID{{3}}})
 	f.receive("parent", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: 2, Increase: 5e6}}})
-	f.SetFetches(Fetches{IsSiblingFetching: true, IsSiblingReceiving: true})
+	f.Backlog.SetFetches(Fetches{IsSiblingFetching: true, IsSiblingReceiving: true})
 	f.SelectParents(f.now)
 	f.expectSubscriptions()
-	f.SetFetches(Fetches{IsSiblingFetching: true})
+	f.Backlog.SetFetches(Fetches{IsSiblingFetching: true})
 	f.SelectParents(f.now)
 	f.expectSubscriptions("parent")
 }

@@ -213,7 +213,7 @@ func (n *Neighbor) updateLead() {
 	n.totalLead, n.liveLead = n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(route.held, creator.limit), creator.received
 	})
-	if isFarAhead := n.liveLead > n.table.getToleratedLead(); isFarAhead != n.isFarAhead {
+	if isFarAhead := n.liveLead > n.table.Backlog.getToleratedLead(); isFarAhead != n.isFarAhead {
 		n.isFarAhead, n.table.areAllRoutesOutdated = isFarAhead, true
 	}
 }
@@ -222,10 +222,10 @@ func (n *Neighbor) updateLead() {
 func (n *Neighbor) canServeLive(creator int) bool {
 	route, gapLimit := &n.routes[creator], uint64(MaxLiveGapPerCreator)
 	// The packs for the gaps beyond the limit also close one that is just below it, whose ranges would wait for them.
-	if n.table.load.fetches.IsFetching && n.totalLead > n.liveLead {
+	if n.table.Backlog.fetches.IsFetching && n.totalLead > n.liveLead {
 		gapLimit /= 2
 	}
-	return route.remoteIndex >= 0 && !n.isFarAhead && !n.table.load.isLiveSuspended &&
+	return route.remoteIndex >= 0 && !n.isFarAhead && !n.table.Backlog.isLiveSuspended &&
 		route.held <= n.table.creators[creator].received+gapLimit
 }
 

@@ -35,15 +35,17 @@ func (t *Table) isNearer(index int, a, b candidate) bool {
 // SelectParents moves subscriptions toward the nearest neighbors. It visits the creators whose routes have changed,
 // and all of them once per loadInterval, which covers what depends on time.
 func (t *Table) SelectParents(now time.Time) {
-	if t.measureLoad(now) {
+	if t.Traffic.measure(t, now) {
 		t.areAllRoutesOutdated = true
 	}
 	for _, neighbor := range t.neighbors {
 		neighbor.updateCost()
 	}
-	t.updateBacklog(now)
-	t.updateElectionPenalty(now)
-	if hasSecondEntry := t.isEntryRedundant && t.load.canCarryTwoCopies(now); hasSecondEntry != t.hasSecondEntry {
+	t.Backlog.update(now)
+	if t.OwnDelay.updatePenalties(now) {
+		t.areAllRoutesOutdated = true
+	}
+	if hasSecondEntry := t.isEntryRedundant && t.canCarryTwoCopies(now); hasSecondEntry != t.hasSecondEntry {
 		t.hasSecondEntry, t.areAllRoutesOutdated = hasSecondEntry, true
 	}
 	for index := range t.creators {
@@ -54,7 +56,7 @@ func (t *Table) SelectParents(now time.Time) {
 			t.changedCreators.add(index)
 		}
 		wasWithdrawn := creator.reachability.isWithdrawn()
-		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.getPenalty(), now)
+		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.OwnDelay.getPenalty(), now)
 		if creator.reachability.isWithdrawn() != wasWithdrawn {
 			t.changedCreators.add(index)
 		}
@@ -122,8 +124,8 @@ func (t *Table) findNearest(index int, now time.Time) (best, second *Neighbor) {
 			otherInside = option
 		}
 	}
-	t.creators[index].entryDistance = uint16(min(outside.distance+t.getPenalty(), wire.Unreachable))
-	outside.distance, outside.entry = outside.distance+t.load.electionPenalty, t.self
+	t.creators[index].entryDistance = uint16(min(outside.distance+t.OwnDelay.getPenalty(), wire.Unreachable))
+	outside.distance, outside.entry = outside.distance+t.OwnDelay.electionPenalty, t.self
 	switch {
 	case t.isNearer(index, outside, inside):
 		return outside.neighbor, inside.neighbor
@@ -151,12 +153,12 @@ func (t *Table) computeDistance(index int) uint16 {
 	creator := &t.creators[index]
 	switch {
 	case creator.id == t.self.Member:
-		return uint16(t.getPenalty())
+		return uint16(t.OwnDelay.getPenalty())
 	case creator.parent == nil:
 		return wire.Unreachable
 	default:
 		parentDistance := int(creator.parent.routes[index].distance) + creator.parent.computeCost()
-		return uint16(min(parentDistance+t.getPenalty(), wire.Unreachable))
+		return uint16(min(parentDistance+t.OwnDelay.getPenalty(), wire.Unreachable))
 	}
 }
 

@@ -80,68 +80,14 @@ func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
 
 // GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.
 func (n *Neighbor) GetBulkDelay() time.Duration {
-	if n.table.IsReadingLate() {
+	if n.table.OwnDelay.IsReadingLate() {
 		return 0
 	}
 	return n.queue.bulkDelay
 }
 
-// IsReadingLate reports that the node reads its links late, so their delays say nothing about the network. The small
-// packs that suit a slow link would cost it still more CPU time.
-func (t *Table) IsReadingLate() bool { return t.load.ownDelay > 0 }
-
 // IsDelayedSibling returns the wire.Clock.IsDelayed that is due to the neighbor.
 func (n *Neighbor) IsDelayedSibling(now time.Time) bool {
-	hasSlowPacks := n.table.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueSampleLifetime
-	return n.isSibling && !n.table.IsReadingLate() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
-}
-
-// IsCongested reports that the node's links have recently been unable to carry its subscriptions.
-func (t *Table) IsCongested(now time.Time) bool {
-	return now.Sub(t.load.congestedAt).Abs() < congestionRetention
-}
-
-// updateCongestion looks for standing queues at this node. One such link says that its other end is slow, and peers
-// can delay their links at will, so it takes a sibling and another neighbor, or most peers.
-func (t *Table) updateCongestion(now time.Time) {
-	if t.IsReadingLate() {
-		return
-	}
-	hasQueue, recentCount := false, 0
-	wasRecent := func(neighbor *Neighbor) bool { return now.Sub(neighbor.queue.standingAt).Abs() < queueSampleLifetime }
-	for _, neighbor := range t.neighbors {
-		queue := &neighbor.queue
-		isReported := neighbor.isSibling && queue.isReportedDelayed && now.Sub(queue.sampledAt).Abs() < queueSampleLifetime
-		if isReported || queue.isDelayed(congestionPeriod, now) {
-			hasQueue, queue.standingAt = true, now
-		}
-		if wasRecent(neighbor) {
-			recentCount++
-		}
-		// Packs are smaller than live ranges. While even they queue up, the links cannot carry the subscriptions.
-		if t.IsCongested(now) && queue.slowPackAt.After(t.load.congestedAt) {
-			t.load.congestedAt = queue.slowPackAt
-		}
-		if t.IsCongested(now) && isReported {
-			t.load.congestedAt = now
-		}
-	}
-	if hasQueue && recentCount >= 2 && isTrueOfSiblingOrMostPeers(t.neighbors, wasRecent) {
-		t.load.congestedAt = now
-	}
-}
-
-// HasQueues reports that the node's links are congested, or are about to be.
-func (t *Table) HasQueues(now time.Time) bool { return t.IsCongested(now) || t.isQueueForming(now) }
-
-// isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
-func (t *Table) isQueueForming(now time.Time) bool {
-	isDelayed := func(neighbor *Neighbor) bool { return neighbor.queue.isForming(now) }
-	delayedCount := 0
-	for _, neighbor := range t.neighbors {
-		if isDelayed(neighbor) {
-			delayedCount++
-		}
-	}
-	return !t.IsReadingLate() && delayedCount >= 2 && isTrueOfSiblingOrMostPeers(t.neighbors, isDelayed)
+	hasSlowPacks := n.table.Congestion.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueSampleLifetime
+	return n.isSibling && !n.table.OwnDelay.IsReadingLate() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
 }

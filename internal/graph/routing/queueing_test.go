@@ -45,11 +45,11 @@ func TestOnlyAStandingQueueInFrontOfTheNodeSuspendsSubscriptions(t *testing.T) {
 			f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
 			f.runWithDelay(time.Second, 0)
 			f.runWithDelay(test.duration, 2*MaxQueueDelay, test.delayed...)
-			if f.IsLiveSuspended() != test.isSuspended {
-				t.Errorf("IsLiveSuspended is %t, expected %t", f.IsLiveSuspended(), test.isSuspended)
+			if f.Backlog.IsLiveSuspended() != test.isSuspended {
+				t.Errorf("IsLiveSuspended is %t, expected %t", f.Backlog.IsLiveSuspended(), test.isSuspended)
 			}
 			f.runWithDelay(2*congestionRetention, 0)
-			if f.IsLiveSuspended() {
+			if f.Backlog.IsLiveSuspended() {
 				t.Error("subscriptions stay suspended after the queue has drained")
 			}
 		})
@@ -62,7 +62,7 @@ func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
 	f.addPeer("b", 30)
 	f.runWithDelay(time.Second, 0)
 	f.runWithDelay(2*basePeriod+queueSampleLifetime+congestionRetention, time.Second, "a", "b")
-	if f.IsLiveSuspended() {
+	if f.Backlog.IsLiveSuspended() {
 		t.Error("a constant delay keeps subscriptions suspended")
 	}
 }
@@ -72,9 +72,9 @@ func TestSaturatedNodeDoesNotTakeItsOwnDelayForCongestion(t *testing.T) {
 	f.addPeer("a", 30)
 	f.addPeer("b", 30)
 	f.runWithDelay(time.Second, 0)
-	f.SetOwnDelay(100*time.Millisecond, false)
+	f.OwnDelay.Set(100*time.Millisecond, false)
 	f.runWithDelay(time.Second, time.Second, "a", "b")
-	if f.IsCongested(f.now) {
+	if f.Congestion.IsCongested(f.now) {
 		t.Error("IsCongested is true")
 	}
 }
@@ -87,7 +87,7 @@ func TestWaitingForSiblingsDoesNotProlongCongestion(t *testing.T) {
 	}
 	f.runWithDelay(time.Second, 0)
 	f.runWithDelay(time.Second, time.Second, "a", "first")
-	if !f.IsCongested(f.now) {
+	if !f.Congestion.IsCongested(f.now) {
 		t.Fatal("IsCongested is false beside standing queues")
 	}
 	// The siblings take 400 ms for each batch of blocks, without a queue.
@@ -98,7 +98,7 @@ func TestWaitingForSiblingsDoesNotProlongCongestion(t *testing.T) {
 		f.advertise("second", sequence)
 		f.runWithDelay(100*time.Millisecond, 0)
 	}
-	if f.IsCongested(f.now) {
+	if f.Congestion.IsCongested(f.now) {
 		t.Error("IsCongested is true long after the queues have drained")
 	}
 }

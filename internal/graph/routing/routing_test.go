@@ -246,7 +246,7 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 		delayMs  int
 		expected string
 	}{{19, "peer"}, {20, "sibling"}, {11, "sibling"}, {9, "peer"}} {
-		f.SetOwnDelay(time.Duration(step.delayMs)*time.Millisecond, false)
+		f.OwnDelay.Set(time.Duration(step.delayMs)*time.Millisecond, false)
 		f.SelectParents(f.now)
 		f.advance(entryHandoverDelay)
 		f.SelectParents(f.now)
@@ -272,7 +272,7 @@ func TestSecondEntryPausesAfterABacklogAndForLongerAfterACongestion(t *testing.T
 	for _, test := range []struct {
 		cause *time.Time
 		pause time.Duration
-	}{{&f.load.backlogSeenAt, singleEntryAfterBacklog}, {&f.load.congestedAt, singleEntryAfterCongestion}} {
+	}{{&f.Backlog.backlogSeenAt, singleEntryAfterBacklog}, {&f.Congestion.congestedAt, singleEntryAfterCongestion}} {
 		*test.cause = f.now
 		f.now = f.now.Add(test.pause - time.Millisecond)
 		f.SelectParents(f.now)
@@ -290,7 +290,7 @@ func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
 		f := newFixture(t)
 		f.addPeer("parent", 0)
 		f.addPeer("witness", 60)
-		f.SetOwnDelay(ownDelay, false)
+		f.OwnDelay.Set(ownDelay, false)
 		f.advertise("witness", 30)
 		f.advance(extension + RepairDelay - 10*time.Millisecond)
 		f.expectSubscriptions("parent")

@@ -16,7 +16,7 @@ type Store interface {
 func (t *Table) RecordCommit(index int, last uint64) {
 	creator := &t.creators[index]
 	if creator.committed == creator.measuredSequence {
-		t.load.recentCreatorCount++
+		t.Traffic.recentCreatorCount++
 	}
 	creator.committed = last
 	t.changedCreators.add(index)
@@ -70,7 +70,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) (sentCount int) {
 	_, liveGap := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(creator.committed, creator.limit), max(route.advertised, route.cursor)
 	})
-	if liveGap > 2*n.table.getLiveGap() {
+	if liveGap > 2*n.table.Traffic.getLiveGap() {
 		return sentCount
 	}
 	hasDistantCursor := false

@@ -23,8 +23,8 @@ type stallMeter struct {
 }
 
 // RecordTick reports that a node under load has ticked elapsed after its previous tick, instead of interval.
-func (t *Table) RecordTick(elapsed, interval time.Duration) {
-	meter, stall := &t.load.stalls, min(elapsed-interval, maxStall)
+func (d *OwnDelay) RecordTick(elapsed, interval time.Duration) {
+	meter, stall := &d.stalls, min(elapsed-interval, maxStall)
 	elapsed = interval + stall
 	if stall < minStall {
 		stall = 0
@@ -32,11 +32,10 @@ func (t *Table) RecordTick(elapsed, interval time.Duration) {
 	meter.window = min(meter.window+elapsed, maxStallWindow)
 	meter.share += (stall.Seconds() - meter.share*elapsed.Seconds()) / max(meter.window, minStallWindow).Seconds()
 
-	measured, previous := int(meter.share*penaltyPerStallShare), t.getPenalty()
+	measured := int(meter.share * penaltyPerStallShare)
 	if measured >= max(2*meter.penalty, minStallPenalty) {
 		meter.penalty = max(2*meter.penalty, minStallPenalty)
 	} else if measured < meter.penalty/2 {
 		meter.penalty = meter.penalty / 2 / minStallPenalty * minStallPenalty
 	}
-	t.areAllRoutesOutdated = t.areAllRoutesOutdated || t.getPenalty() != previous
 }

@@ -25,12 +25,12 @@ func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
 	} {
 		for tick := range 2000 {
 			if tick%step.period == 0 {
-				f.RecordTick(interval+step.stall, interval)
+				f.OwnDelay.RecordTick(interval+step.stall, interval)
 			} else {
-				f.RecordTick(interval, interval)
+				f.OwnDelay.RecordTick(interval, interval)
 			}
 		}
-		if penalty := f.getPenalty(); penalty < step.expectedMin || penalty > step.expectedMax {
+		if penalty := f.OwnDelay.getPenalty(); penalty < step.expectedMin || penalty > step.expectedMax {
 			t.Errorf("a stall of %v in %d ticks gives the penalty %d, expected %d to %d",
 				step.stall, step.period, penalty, step.expectedMin, step.expectedMax)
 		}
@@ -43,7 +43,7 @@ func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
 	f.addPeer("standby", 90).isStandby = true
 	runWithDelay := func(delay, duration time.Duration) {
 		for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(100 * time.Millisecond) {
-			f.SetOwnDelay(delay, false)
+			f.OwnDelay.Set(delay, false)
 			f.SelectParents(f.now)
 		}
 	}
@@ -70,11 +70,11 @@ func TestSlowNodeToleratesTheLeadThatItsQueuesExplain(t *testing.T) {
 		f.AddCreators(others)
 		f.addPeer("parent", 30)
 		f.receive("parent", &wire.Members{IDs: others})
-		f.SetOwnDelay(delay, false)
+		f.OwnDelay.Set(delay, false)
 		for creator := 2; creator < f.CreatorCount(); creator++ {
 			f.receive("parent", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: creator, Increase: MaxLiveGap * 2 / 5}}})
 		}
-		if f.SelectParents(f.now); f.IsLiveSuspended() != expected {
+		if f.SelectParents(f.now); f.Backlog.IsLiveSuspended() != expected {
 			t.Errorf("with a delay of %v, IsLiveSuspended is %t, expected %t", delay, !expected, expected)
 		}
 	}
@@ -103,7 +103,7 @@ func TestSlowNodeTakesOneCopy(t *testing.T) {
 	f.addNeighbor("first", network.Peer{Member: selfID, NodeIndex: 1}, 30)
 	f.addNeighbor("second", network.Peer{Member: selfID, NodeIndex: 2}, 60)
 	f.expectSubscriptions("first", "second")
-	f.SetOwnDelay(singleCopyDelay*time.Millisecond, false)
+	f.OwnDelay.Set(singleCopyDelay*time.Millisecond, false)
 	f.SelectParents(f.now)
 	f.expectSubscriptions("first")
 }

@@ -21,13 +21,13 @@ type starvation struct {
 }
 
 // IsStarved reports that the node takes packs for lack of CPU time.
-func (t *Table) IsStarved() bool { return t.load.starvation.isActive }
+func (b *Backlog) IsStarved() bool { return b.starvation.isActive }
 
 func (s *starvation) update(t *Table, now time.Time) {
-	delay := t.load.ownDelay
+	delay := t.OwnDelay.milliseconds
 	s.isActive = delay > 0 && now.Sub(s.seenAt).Abs() < starvationRetention
-	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.load.hasBacklog && t.load.isLiveSuspended ||
-		s.isActive && isBehindBy(t.neighbors, t.getLiveGap()/3) {
+	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.Backlog.hasBacklog && t.Backlog.isLiveSuspended ||
+		s.isActive && isBehindBy(t.neighbors, t.Traffic.getLiveGap()/3) {
 		s.seenAt, s.isActive = now, true
 	}
 }

@@ -58,6 +58,11 @@ type creatorState struct {
 
 // Table is a node's routing state. It is not safe for concurrent use.
 type Table struct {
+	Traffic    Traffic
+	OwnDelay   OwnDelay
+	Congestion Congestion
+	Backlog    Backlog
+
 	self network.Peer
 	// isEntryRedundant elects two entries into the organization per creator instead of one.
 	// hasSecondEntry adds that the node can carry the second copy now.
@@ -75,7 +80,6 @@ type Table struct {
 	recentCreators  creatorSet
 	blockedCreators []int
 	forwarded       wire.Range
-	load            load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 	// HedgeCount counts the subscriptions opened because a parent's frame was late.
@@ -86,7 +90,9 @@ type Table struct {
 
 // NewTable returns a table without creators or neighbors.
 func NewTable(self network.Peer, isEntryRedundant bool) *Table {
-	return &Table{self: self, isEntryRedundant: isEntryRedundant, indexes: map[block.MemberID]int{}}
+	table := &Table{self: self, isEntryRedundant: isEntryRedundant, indexes: map[block.MemberID]int{}}
+	table.Congestion.table, table.Backlog.table = table, table
+	return table
 }
 
 // CreatorCount returns the number of creators.
