@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
 // targetLog lists the heads that simulated blocks can point to. A head stands for the blocks that came with it.
@@ -36,6 +37,7 @@ func (s *Simulation) collectTargets(ctx context.Context) {
 	var heads block.Frontier
 	held := map[block.MemberID]bool{}
 	var version blockstore.Version
+	maxAge := getMaxTargetAge(t.Workload)
 	for ctxtime.Sleep(ctx, s.options.FlushInterval) {
 		heads, version = s.store.Committed().AppendChangedHeads(heads[:0], version)
 		for creator := range held {
@@ -53,6 +55,7 @@ func (s *Simulation) collectTargets(ctx context.Context) {
 		}
 		exposedAt := t.Clock.Now() + s.paths.maxDelay
 		log.mutex.Lock()
+		log.dropEntriesBefore(t.Clock.Now() - maxAge)
 		for _, head := range heads {
 			creator := t.Organizations[head.Creator]
 			previous := max(sequences[creator], t.Sampling.GetHistoryHead(creator))
@@ -64,6 +67,24 @@ func (s *Simulation) collectTargets(ctx context.Context) {
 		}
 		log.mutex.Unlock()
 	}
+}
+
+// getMaxTargetAge returns the age beyond which no simulated block points to a head.
+func getMaxTargetAge(w *workload.Workload) time.Duration {
+	// The margin covers the publish interval, from which tips are drawn, and a creator that is behind its schedule.
+	const margin = 5 * time.Second
+	var maxAge time.Duration
+	for index := range w.Streams {
+		if stream := &w.Streams[index]; stream.ReferenceFraction > 0 {
+			maxAge = max(maxAge, stream.TargetAge.Max.Duration())
+		}
+	}
+	return maxAge + margin
+}
+
+// dropEntriesBefore needs the mutex. Each growth of entries copies them while all creators wait.
+func (l *targetLog) dropEntriesBefore(at time.Duration) {
+	l.entries = l.entries[l.countEntriesBefore(at):]
 }
 
 // drawTarget returns a head that was exposed from oldest to newest, weighted by its blocks.
@@ -79,8 +100,12 @@ func (l *targetLog) drawTarget(random *rand.Rand, oldest, newest time.Duration) 
 	return l.entries[next-1].head, true
 }
 
+func (l *targetLog) countEntriesBefore(at time.Duration) int {
+	return sort.Search(len(l.entries), func(i int) bool { return l.entries[i].exposedAt >= at })
+}
+
 func (l *targetLog) countBlocksBefore(at time.Duration) uint64 {
-	index := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].exposedAt >= at })
+	index := l.countEntriesBefore(at)
 	if index == len(l.entries) {
 		return l.blockCount
 	}
