@@ -37,15 +37,15 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 
 ## What is left
 
-- A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. Serving
-  calls meanwhile is unsafe after a restore, when only the table leads to a lost approval.
+- A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. Since
+  the marks, serving calls meanwhile would be safe, and cost only second proposals.
 - That search starts with every member's key from the reference index, which reads the archive.
 - A hash of a guessable number passes as a random UUID. So does the first reference of a counter at each node.
 - An older backup or disk has the erased key. With a known reference, it tests guesses of the terms.
 - A counterparty can take an approval and never close. Nothing expires yet.
 - `SettleTrades` answers at once, so the timing of a quiet pair's blocks suggests who trades with whom.
-- An approval that a restore has lost stays unknown if the backup lacks the inbox key, or if its proposal was not addressed. A dishonest
-  duplicate then gets a second approval ([893](bugs/893-approval-lost-with-its-key-is-repeated.md)).
+- A lost approval or commit is known by its mark ([893](bugs/893-approval-lost-with-its-key-is-repeated.md)), unless it preceded the finalized upgrade, or the
+  backup has no record and the signing key was replaced since.
 - The search for lost own proposals keeps its result until the own keys change. By reading, it misses a proposal under a key of the
   counterparty that the graph still lacked. This was not reproduced.
 - A call examines a trade's last 8 proposals, or 256 after a restore, and 256 decisions. A node keeps 32 keys of a member, and derives 2 pairs per second for it.

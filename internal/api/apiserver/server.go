@@ -68,6 +68,7 @@ type Sequencer interface {
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
 	MarkDisclosed(sequences []uint64, done func(error))
 	ListLostAround(first, last uint64, done func([]block.ID, error))
+	LookUpMark(name string, done func(sequencer.MarkLookup, error))
 	CheckLostErasures(done func(areRecorded bool, err error))
 	GetAdoptedSequence(done func(sequence uint64, err error))
 	RotateKey(credential block.Credential, done func(error))

@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/decisions"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // approvalWait covers a node that lags the one at which the client has seen the approvals.
@@ -59,11 +58,6 @@ func (s *decisionService) RecordVerdict(
 	if parsed.Verdict == block.VerdictCommit && proposal.Rule != nil && proposal.ID.Creator == s.Self.Member {
 		if err := s.waitForApprovals(ctx, proposal.Proposal, deadline); err != nil {
 			return nil, err
-		}
-	}
-	if parsed.Verdict == block.VerdictApprove {
-		if err := s.inbox.CheckApprovable(ctx, proposal.Proposal); err != nil {
-			return nil, s.logAppend(ctx, "verdict", sequencer.AppendResult{}, err)
 		}
 	}
 	result, refusal := s.decisions.RecordVerdict(ctx, parsed)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"log/slog"
 	"slices"
 	"sync"
@@ -171,6 +172,10 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 		return filter.IsTagged && len(content.Tags) == 0 && content.State.HasMetadata()
 	})
 	done(page, nil)
+}
+
+func (s *fakeSequencer) LookUpMark(name string, done func(sequencer.MarkLookup, error)) {
+	done(sequencer.MarkLookup{Tag: sha256.Sum256([]byte(name))}, nil)
 }
 
 func (s *fakeSequencer) erase(id block.ID) {

@@ -20,6 +20,7 @@ const MaxReadRecords = 512
 type Sequencer interface {
 	Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
+	LookUpMark(name string, done func(sequencer.MarkLookup, error))
 }
 
 // record is an own block's record.

@@ -231,6 +231,9 @@ func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision
 }
 
 func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.AppendResult, _ error) {
+	if err := c.addTradeMark(ctx); err != nil {
+		return result, err
+	}
 	for _, key := range c.keys {
 		result = c.submit(ctx, key, c.newEnvelope(key))
 		if !errors.Is(result.Err, sequencer.ErrKeyConflict) && !errors.Is(result.Err, sequencer.ErrKeyErased) {
@@ -259,6 +262,9 @@ func (c *verdictCall) repeat(ctx context.Context, original *record, key string) 
 	if kind := original.Metadata.Kind; c.Record.Kind == "" &&
 		(kind == c.Verdict.String() || kind == selectKind(c.proposal)) {
 		c.Record.Kind = kind
+	}
+	if slices.Contains(original.Tags, c.tag) {
+		c.Record.Tags = original.Tags
 	}
 	envelope := c.newEnvelope(key)
 	envelope.Rule = c.PartyNames.adoptParties(c.Rule, original)

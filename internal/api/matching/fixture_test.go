@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ecdh"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"maps"
@@ -37,6 +38,8 @@ type fakeChain struct {
 	records []sequencer.Content
 	keys    map[string]uint64
 	lost    []block.ID
+	// lostByMark has the lost blocks by their last tag.
+	lostByMark map[block.Tag][]block.ID
 }
 
 func (c *fakeChain) Status() sequencer.Status { return sequencer.Status{Role: sequencer.RoleFollower} }
@@ -52,6 +55,8 @@ func (c *fakeChain) loseLastRecord() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last := c.chain.Head()
+	mark := c.records[last.Sequence-1].Tags[1]
+	c.lostByMark[mark] = append(c.lostByMark[mark], last)
 	c.records[last.Sequence-1], c.lost = sequencer.Content{ID: last, State: sequencer.ContentLost}, []block.ID{last}
 	maps.DeleteFunc(c.keys, func(_ string, sequence uint64) bool { return sequence == last.Sequence })
 }
@@ -121,6 +126,13 @@ func (c callbackChain) ListRecords(filter sequencer.RecordFilter, done func(sequ
 	done(c.chain.ListRecords(context.Background(), filter))
 }
 
+func (c callbackChain) LookUpMark(name string, done func(sequencer.MarkLookup, error)) {
+	c.chain.mutex.Lock()
+	defer c.chain.mutex.Unlock()
+	mark := sha256.Sum256([]byte(name))
+	done(sequencer.MarkLookup{Tag: mark, Lost: c.chain.lostByMark[mark]}, nil)
+}
+
 type fakeReplica struct{ roster atomic.Pointer[roster.Roster] }
 
 func (r *fakeReplica) Roster() *roster.Roster               { return r.roster.Load() }
@@ -157,6 +169,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	slices.SortFunc(members, func(a, b *testnetwork.Member) int { return a.ID.Compare(b.ID) })
 	self, logger := members[0].ID, slog.New(slog.DiscardHandler)
 	f.own = &fakeChain{chain: members[0].NewChain(), keys: map[string]uint64{}}
+	f.own.lostByMark = map[block.Tag][]block.ID{}
 	for _, member := range members[1:] {
 		f.peers = append(f.peers, &peer{Chain: member.NewChain(), id: member.ID})
 	}
@@ -282,6 +295,8 @@ func (f *fixture) submit(counterparty *peer, trade *inbox.Trade) *Step {
 		if step.Proposal != nil {
 			result := f.own.Append(f.Context(), *step.Proposal)
 			step.Decision = must(result.ID, result.Err)
+		} else if step.Disclosure != nil && step.Verdict == 0 {
+			f.check(f.options.Decisions.Import(f.Context(), step.Disclosure, "").Err)
 		} else if step.Disclosure != nil {
 			request := decisions.VerdictRequest{Disclosure: step.Disclosure, Verdict: step.Verdict, IsFromOwnRecord: step.IsKept}
 			must(f.options.Decisions.RecordVerdict(f.Context(), request))

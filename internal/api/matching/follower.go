@@ -34,11 +34,6 @@ type searchState struct {
 	table       table
 }
 
-// isComplete reports whether no limit can have hidden a proposal from or to member since the search started.
-func (s *searchState) isComplete(member block.MemberID) bool {
-	return s.table.droppedCounts[member] == 0 && !s.directory.members[member].isFull()
-}
-
 // follower searches the log for keys, and for the proposals to this member. It reads only main branches, since a member
 // with a fork is barred.
 type follower struct {

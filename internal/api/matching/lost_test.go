@@ -2,6 +2,7 @@ package matching
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -92,6 +93,42 @@ func TestFalseKeyMarkersHideNoApprovalThatARestoreHasLost(t *testing.T) {
 	f.expectRefusal(proposer, trade)
 }
 
+func TestLostApprovalHoldsATradeOnlyUntilItsCancellation(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	proposer := f.peers[0]
+	for range 3 {
+		proposal := f.proposeAs(proposer, trade)
+		f.receiveAll()
+		f.expectStep(proposer, trade, TradeApproved, proposal.Block)
+		proposer.answer(proposal, block.VerdictCancel)
+		f.receiveAll()
+	}
+	var marks []block.Tag
+	for _, record := range f.own.records {
+		if marks = append(marks, record.Tags[1]); slices.Contains(marks[:len(marks)-1], record.Tags[1]) {
+			t.Errorf("block %s repeats a mark, which links the approvals", record.ID)
+		}
+	}
+	lost := f.approveAndLose(proposer, trade)
+	request := decisions.VerdictRequest{Disclosure: f.proposeAs(proposer, trade), Verdict: block.VerdictApprove}
+	f.receiveAll()
+	_, err := f.options.Decisions.RecordVerdict(t.Context(), request)
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("the duplicate of %s returns %v, expected failed_precondition", lost.Block, err)
+	}
+
+	trade = newTrade("other terms")
+	cancelled := f.proposeAs(proposer, trade)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeApproved, cancelled.Block)
+	proposer.answer(cancelled, block.VerdictCancel)
+	next := f.proposeAs(proposer, trade)
+	f.receiveAll()
+	f.own.loseLastRecord()
+	must(f.keyring.refresh(t.Context()))
+	f.expectStep(proposer, trade, TradeApproved, next.Block)
+}
+
 func TestSuccessorHidesNoApprovalThatARestoreHasLost(t *testing.T) {
 	f, trade := startFixture(t, 2), newTrade("terms")
 	proposal := f.approveAndLose(f.peers[0], trade)
@@ -128,7 +165,7 @@ func TestNoIDOfACounterpartyGetsASecondApproval(t *testing.T) {
 	f.expectEntries(expected)
 }
 
-// An overflow would make the node refuse an honest counterparty's trades after a restore.
+// An overflow would drop the proposals by which the node imports lost decisions.
 func TestBacklogOfSettledTradesDoesNotOverflowTheTable(t *testing.T) {
 	f := startFixture(t, 2)
 	f.expectEntries(nil)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -96,44 +95,6 @@ func (s *Service) PlanStep(ctx context.Context, counterparty block.MemberID, tra
 		return &p.Step, err
 	}
 	return &p.Step, p.planUnbound(ctx)
-}
-
-// CheckApprovable refuses the approval of a trade's proposal if a restore may have lost another decision of that trade.
-// The own log cannot, since it has lost that decision's idempotency key.
-func (s *Service) CheckApprovable(ctx context.Context, proposal *decision.Proposal) (err error) {
-	id, isOwnTrade := s.options.Decisions.IdentifyTrade(proposal)
-	if !isOwnTrade {
-		return nil
-	}
-	if err := s.keyring.requireKeys(
-		ctx,
-	); err != nil && !errors.Is(err, errNotEnabled) &&
-		!errors.Is(err, errNotFinalized) {
-		return err
-	}
-	if !s.keyring.getKeys().hasLostUnderLiveKey() {
-		return nil
-	}
-	p := &planner{Service: s, trade: &inbox.Trade{TradeLabel: *proposal.Trade}, id: id}
-	if p.bindings, err = s.options.Decisions.ReadTradeBindings(ctx, id, false); err != nil {
-		return err
-	}
-	if last := len(p.bindings) - 1; last >= 0 && isBound(p.bindings[last:], proposal.ID) {
-		current, _, err := s.options.Decisions.EvaluateBinding(ctx, &p.bindings[last])
-		if err != nil || current.GetVerdict(s.options.Self) != 0 {
-			return err // The call is a retry, or its verdict is refused as a second one.
-		}
-	}
-	if err := s.checkLostBlocksHeld(); err != nil {
-		return err
-	}
-	_, lost, err := p.findCandidates(ctx)
-	if lost != nil && lost.ID != proposal.ID {
-		return connect.Errorf(connect.CodeFailedPrecondition,
-			"trade %s already has the decision %s, whose record a restore has lost; reject %s, and submit the trade again",
-			p.trade.Reference, lost.ID, proposal.ID)
-	}
-	return err
 }
 
 // planBound reports false if no decision holds the trade.
@@ -230,24 +191,19 @@ func (p *planner) listCounterpartyIDs() []block.MemberID {
 	return ids
 }
 
-// listEntries returns the proposals of the trade by proposers that a call must examine. After a restore it fails unless
-// those are all, since any of them can have a lost approval.
-func (p *planner) listEntries(proposers []block.MemberID) (entries []*Entry, _ error) {
-	isRestored := p.keyring.getKeys().hasLostUnderLiveKey()
+// listEntries returns the proposals of the trade by proposers that a call examines.
+func (p *planner) listEntries(proposers []block.MemberID) (entries []*Entry) {
+	maxCount := maxCandidateCount
+	if p.keyring.getKeys().hasLostUnderLiveKey() {
+		maxCount = maxRestoredCandidateCount
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, proposer := range proposers {
 		listed := p.follower.table.byTrade[decisions.TradeID{Counterparty: proposer, Label: p.id.Label}]
-		if !isRestored {
-			listed = listed[max(len(listed)-maxCandidateCount, 0):]
-		} else if len(listed) > maxRestoredCandidateCount || !p.follower.isComplete(proposer) {
-			return nil, connect.Errorf(connect.CodeFailedPrecondition,
-				"member %s has sent too many proposals or inbox keys to tell whether a restore has lost a decision of trade %s; "+
-					"check the books, and then erase the inbox keys from before the restore", proposer, p.trade.Reference)
-		}
-		entries = append(entries, listed...)
+		entries = append(entries, listed[max(len(listed)-maxCount, 0):]...)
 	}
-	return entries, nil
+	return entries
 }
 
 // findCandidates returns the counterparty's open proposal of the trade with equal terms, and sets Mismatch to any with
@@ -257,11 +213,7 @@ func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, e
 		return nil, nil, err
 	}
 	counterpartyIDs := p.listCounterpartyIDs()
-	entries, err := p.listEntries(counterpartyIDs)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, entry := range entries {
+	for _, entry := range p.listEntries(counterpartyIDs) {
 		next := &candidate{entry, p.findPair(entry)}
 		if next.key == nil || isBound(p.bindings, entry.ID) {
 			continue
@@ -272,6 +224,10 @@ func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, e
 		}
 		switch p.Shown = append(p.Shown, incoming); {
 		case incoming.ReleasesTrade(p.options.Self):
+			// The mark of a lost approval holds the trade until a record shows that it was cancelled.
+			if lost == nil && incoming.GetVerdict(p.options.Self) == block.VerdictApprove && next.open(p.trade) != nil {
+				lost = next
+			}
 		case incoming.GetVerdict(p.options.Self) != 0:
 			lost = next
 		case incoming.Closing != nil || incoming.State != decision.Pending || entry.ID.Creator != p.id.Counterparty:
@@ -319,6 +275,11 @@ func (p *planner) planUnbound(ctx context.Context) error {
 		return nil
 	case p.options.Replica.IsBarred(p.id.Counterparty):
 		return connect.Errorf(connect.CodeFailedPrecondition, "counterparty %s is convicted or revoked", p.id.Counterparty)
+	}
+	if p.keyring.getKeys().lastLostSequence > 0 {
+		if _, err := p.options.Decisions.SelectTradeMark(ctx, p.id, p.trade.Reference, p.bindings); err != nil {
+			return err
+		}
 	}
 	// The nodes differ in what they remember, so none may refuse a trade that another has started.
 	if len(p.bindings) == 0 {

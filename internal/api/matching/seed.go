@@ -18,8 +18,6 @@ type seed struct {
 	keySequence uint64
 	start       chainPositions
 	keys        map[block.MemberID][]publishedKey
-	// markerCounts has the number of each member's blocks that findKeyBlocks has returned.
-	markerCounts map[block.MemberID]int
 }
 
 // seedFollower gives the follower its start. The index may have to read the archive, so the mutex stays free meanwhile.
@@ -46,13 +44,7 @@ func (s *Service) seedFollower(ctx context.Context) error {
 
 func (s *Service) findSeed(ctx context.Context, own *ownKeys) (*seed, error) {
 	oldest, view := &own.live[0], s.options.View
-	result := &seed{
-		own.chainHistory,
-		oldest.record.Sequence,
-		chainPositions{},
-		map[block.MemberID][]publishedKey{},
-		map[block.MemberID]int{},
-	}
+	result := &seed{own.chainHistory, oldest.record.Sequence, chainPositions{}, map[block.MemberID][]publishedKey{}}
 	for member, sequence := range oldest.floor {
 		result.start[member] = min(sequence, view.Head(member).Sequence)
 	}
@@ -61,7 +53,6 @@ func (s *Service) findSeed(ctx context.Context, own *ownKeys) (*seed, error) {
 		return nil, err
 	}
 	for member, sequences := range found {
-		result.markerCounts[member] = len(sequences)
 		for _, keySequence := range sequences {
 			stored, err := view.ReadRangeAt(member, keySequence)
 			if err != nil {
@@ -85,11 +76,6 @@ func (f *follower) applySeed(found *seed) {
 	for member, keys := range found.keys {
 		for i := range keys {
 			f.directory.addKey(member, keys[i].sequence, keys[i].public)
-		}
-	}
-	for member, count := range found.markerCounts {
-		if count > len(found.keys[member]) { // A block that only has the marker displaces a key, and so its proposals.
-			f.table.droppedCounts[member]++
 		}
 	}
 	// The next step adopts the later own keys.

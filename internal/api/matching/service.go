@@ -2,7 +2,7 @@
 // tells what a trade needs next.
 //
 // Only the own chain decides whether the member may propose or approve a trade. The table of open proposals is derived from
-// the graph. An entry that it lacks costs a second proposal or, after a restore, the refusal of its proposer's trades.
+// the graph. An entry that it lacks costs a second proposal or, after a restore, an import by hand.
 // See journal/inbox.md.
 package matching
 

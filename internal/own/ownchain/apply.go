@@ -92,6 +92,11 @@ func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcom
 			}
 			return outcome, nil
 		}
+		if item.Kind == ItemAdopted {
+			if err := c.indexMarks(&item.Header); err != nil {
+				return outcome, err
+			}
+		}
 	}
 	for _, sequence := range item.ErasedSequences {
 		isErased, err := c.eraseRecord(sequence, max(outcome.ID.Sequence, item.TagSequence))

@@ -86,6 +86,8 @@ type Chain struct {
 	hasUnlistedErasure bool
 	// emptyPrefixCount is the number of first blocks that FindFirstRecord has found to be empty.
 	emptyPrefixCount uint64
+	// recordlessPrefixCount is the same for FindFirstHeldRecord.
+	recordlessPrefixCount uint64
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies

@@ -11,18 +11,27 @@ var ErrSearchIncomplete = errors.New("the search for the first record is incompl
 // FindFirstRecord returns the sequence of the first block that is not empty, or 0. A member can witness others' blocks
 // for years before that, so it can fail with ErrSearchIncomplete.
 func (c *Chain) FindFirstRecord() (sequence uint64, _ error) {
+	return c.skipPrefix(&c.emptyPrefixCount, func(state ContentState) bool { return state == ContentEmpty })
+}
+
+// FindFirstHeldRecord is FindFirstRecord, and also skips the records that a restore has lost.
+func (c *Chain) FindFirstHeldRecord() (sequence uint64, _ error) {
+	return c.skipPrefix(&c.recordlessPrefixCount, func(state ContentState) bool { return !state.HasMetadata() })
+}
+
+func (c *Chain) skipPrefix(skippedCount *uint64, isSkipped func(ContentState) bool) (sequence uint64, _ error) {
 	for range firstRecordStepBlocks {
-		if c.emptyPrefixCount == c.head.Sequence {
+		if *skippedCount == c.head.Sequence {
 			return 0, nil
 		}
-		slot, err := c.getSlot(c.emptyPrefixCount + 1)
+		slot, err := c.getSlot(*skippedCount + 1)
 		if err != nil {
 			return 0, err
 		}
-		if slot.state != ContentEmpty {
-			return c.emptyPrefixCount + 1, nil
+		if !isSkipped(slot.state) {
+			return *skippedCount + 1, nil
 		}
-		c.emptyPrefixCount++
+		*skippedCount++
 	}
 	return 0, ErrSearchIncomplete
 }

@@ -56,6 +56,7 @@ const (
 	keyDomainClient = iota
 	keyDomainErasure
 	keyDomainAlternate
+	keyDomainMark
 )
 
 // HashKey returns the digest of an idempotency key.

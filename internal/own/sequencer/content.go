@@ -200,8 +200,9 @@ func (s *Sequencer) proposeErasure(
 ) error {
 	items, costBytes, err := s.createErasureItems(ids, keySecret)
 	if errors.Is(err, errKeySecretRequired) {
-		s.withKeySecret(request, func(secret *block.Salt) error { return s.proposeErasure(request, ids, secret, done) })
-		return nil
+		return s.withKeySecret(request, func(secret *block.Salt) error {
+			return s.proposeErasure(request, ids, secret, done)
+		})
 	}
 	if err != nil {
 		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, keySecret, done) })

@@ -12,11 +12,16 @@ import (
 var errKeySecretRequired = errors.New("the erasure of a lost record needs the secret of the signing key")
 
 // withKeySecret calls next with the secret of the current signing key, or fails request.
-func (s *Sequencer) withKeySecret(request *operation, next func(*block.Salt) error) {
-	key, err := s.publisher.keys.getSigner(s.chain.Head().Sequence + 1)
+func (s *Sequencer) withKeySecret(request *operation, next func(*block.Salt) error) error {
+	keys, sequence := s.publisher.keys, s.chain.Head().Sequence+1
+	publicKey := s.chain.GetSigningKey(sequence).Key
+	if cached := keys.secrets[publicKey]; cached != nil {
+		return next(cached)
+	}
+	key, err := keys.getSigner(sequence)
 	if err != nil {
 		request.fail(err)
-		return
+		return nil
 	}
 	var secret *block.Salt
 	s.executor.Offload(func() error {
@@ -25,12 +30,15 @@ func (s *Sequencer) withKeySecret(request *operation, next func(*block.Salt) err
 	}, func() error {
 		if err != nil {
 			request.fail(fmt.Errorf("%w: %w", ErrUnavailable, err))
+		} else {
+			keys.secrets = map[block.PublicKey]*block.Salt{publicKey: secret}
 		}
 		if request.IsFinished() {
 			return nil
 		}
 		return next(secret)
 	})
+	return nil
 }
 
 // listLostErasureSecrets returns the secrets for the tags of lost records. A barred member publishes none.

@@ -22,6 +22,8 @@ type keySelector struct {
 	member  block.MemberID
 	chain   *ownchain.Chain
 	keyring Keyring
+	// secrets caches the last result of recovery.DeriveKeySecret.
+	secrets map[block.PublicKey]*block.Salt
 }
 
 // findFirstCredential returns a credential for block 1, or nil.

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"flag"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -10,8 +9,6 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
-var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
-
 func TestNoCallApprovesADuplicateAfterARestore(t *testing.T) {
 	t.Parallel()
 	organizations := startInboxes(t, 2, 0)
@@ -19,10 +16,10 @@ func TestNoCallApprovesADuplicateAfterARestore(t *testing.T) {
 	keylessPath := proposer.writeBackup()
 	enableInboxes(organizations...)
 	path, trade := o.writeBackup(), newTestTrade()
-	id := settleTrade(trade, proposer, o)
+	duplicateID := proposeTrade(trade, proposer, o)
 	// Without its key the proposer finds no earlier proposal, so it acts like a dishonest one.
 	proposer.restoreAll(keylessPath)
-	duplicateID := proposeTrade(trade, proposer, o)
+	id := settleTrade(trade, proposer, o)
 	o.restoreAll(path)
 
 	request := &lacev1.OpenProposalRequest{Id: duplicateID, Trade: trade}
@@ -37,20 +34,31 @@ func TestNoCallApprovesADuplicateAfterARestore(t *testing.T) {
 	}
 }
 
-func TestApprovalThatIsLostWithItsKeyIsNotRepeated(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
+func TestVerdictThatIsLostWithItsKeyIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	organizations := startInboxes(t, 2, 0)
 	o, proposer := organizations[0], organizations[1]
-	paths, trade := [2]string{o.writeBackup(), proposer.writeBackup()}, newTestTrade()
+	paths := [2]string{o.writeBackup(), proposer.writeBackup()}
 	enableInboxes(organizations...)
-	id := settleTrade(trade, proposer, o)
+	approved, committed := newTestTrade(), newTestTrade()
+	proposeTrade(approved, proposer, o)
+	o.submitUntil(approved, proposer, tradeApproved)
+	id := settleTrade(committed, proposer, o)
+	request := &lacev1.OpenProposalRequest{Id: id, Trade: committed}
+	disclosure := testnetwork.Must(o.api.OpenProposal(newContext(t), request)).GetDisclosure()
 	o.restoreAll(paths[0])
 	proposer.restoreAll(paths[1])
 	enableInboxes(organizations...)
-	proposeTrade(trade, proposer, o)
-	if status, _ := o.trySubmit(trade, proposer); status.GetState() == tradeApproved {
-		t.Errorf("the member has approved both %s and %s", id, status.GetDecisionId())
+
+	request = &lacev1.OpenProposalRequest{Id: proposeTrade(approved, proposer, o), Trade: approved}
+	requireCode(t, getError(o.trySubmit(approved, proposer)), connect.CodeFailedPrecondition)
+	duplicate := testnetwork.Must(o.api.OpenProposal(newContext(t), request)).GetDisclosure()
+	requireCode(t, getError(o.api.Approve(newContext(t), duplicate, nil)), connect.CodeFailedPrecondition)
+	requireCode(t, getError(proposer.trySubmit(committed, o)), connect.CodeFailedPrecondition)
+
+	for _, side := range organizations {
+		testnetwork.Must(side.api.ImportDecision(newContext(t), &lacev1.ImportDecisionRequest{Disclosure: disclosure}))
 	}
+	expectCommit(committed, proposer, o, id)
+	settleTrade(newTestTrade(), proposer, o)
 }
