@@ -12,6 +12,8 @@
 - **Test.** sequencer `TestPlannedRestartRightAfterASiblingsFailureNeedsNoAnswerFromIt`, `TestPlannedStopBindsNoSibling` and
   `TestPlannedStopCompletesTheReleaseOfItsPartner`. `dead_partner_blocks_two_healthy_nodes.py` and
   `restart_right_after_sibling_dies.py` in `testdata/known-issues` use SIGKILL, and are expected to fail.
+- **In seeds.** In 8004345 and 8009815 (at 009f6e02), a node promises just as the faults end, because its link to the third is not back yet. The run
+  kills its partner 0.2 s later, when all three report that they are ready. With the kill 1 s later both pass. `partner_dies_as_third_returns.py` is that case.
 - **Failed attempts.** None in code.
 - **Cost.** A stop takes a round trip more, and up to 5 s beside a sibling that has just failed.
 

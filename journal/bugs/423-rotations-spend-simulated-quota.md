@@ -11,3 +11,6 @@
   resume within 1 s of the refill.
 - **Failed attempts.** The fix of bug 460 alone does not pass the seed, since keys may rightly use the account up to 7/8.
 - **Cost.** None.
+- **Again in seed 3002840** (at 009f6e02). It rotates 54 times in 5 s, and appends resume 11.7 s after the faults, within the refill time of 15.3 s. The check
+  of a lasting node failure, unlike the final one, allows no such time. It is unchanged, so such seeds still fail, about one in 10,000.
+  `rotations_delay_appends.py` in `testdata/known-issues` is expected to fail.

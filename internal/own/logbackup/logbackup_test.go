@@ -129,7 +129,7 @@ func (f *fixture) electLeader() *leader {
 }
 
 func (f *fixture) takeSnapshot() Snapshot {
-	f.now = f.now.Add(roundInterval)
+	f.now = f.now.Add(RoundInterval)
 	return Snapshot{f.chain.TakeSnapshot(), f.clusterID, f.term, func(error) bool { return false }}
 }
 
@@ -474,12 +474,12 @@ func TestEveryNodeReportsTheAgeOfTheBackup(t *testing.T) {
 				}
 			}
 		}
-		checkAges(0, refreshInterval+roundInterval)
+		checkAges(0, refreshInterval+RoundInterval)
 		f.heads.SetHook(func(operation faultystore.Operation, _ string) error {
 			return map[faultystore.Operation]error{faultystore.Put: errStore}[operation]
 		})
 		checkAges(4*time.Minute, 6*time.Minute)
 		f.heads.SetHook(nil)
-		checkAges(0, refreshInterval+roundInterval)
+		checkAges(0, refreshInterval+RoundInterval)
 	})
 }

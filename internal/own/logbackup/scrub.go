@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,7 +51,7 @@ func (s *scrub) advance(ctx context.Context, h *head, all objects, now time.Time
 	}
 	count := h.countObjects()
 	if s.dueAt.IsZero() { // Frequent elections must not keep it at the start.
-		s.nextIndex = rand.Uint64N(count)
+		s.nextIndex = uint64(now.UnixMicro()) % count
 	}
 	var reads errgroup.Group
 	for offset := range min(scrubStepCount, count) {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// roundInterval bounds, with the time of two requests, what the loss of all disks takes.
-	roundInterval = 2 * time.Second
+	// RoundInterval bounds, with the time of two requests, what the loss of all disks takes.
+	RoundInterval = 2 * time.Second
 	// refreshInterval separates the heads of an idle leader, and a follower's reads of them.
 	refreshInterval = 20 * time.Second
 )
@@ -59,21 +59,26 @@ func NewService(options Options) *Service {
 
 // Run returns once ctx has ended.
 func (s *Service) Run(ctx context.Context) {
-	for startedAt := time.Now(); ctxtime.Sleep(ctx, roundInterval-time.Since(startedAt)); {
+	for startedAt := time.Now(); ctxtime.Sleep(ctx, RoundInterval-time.Since(startedAt)); {
 		startedAt = time.Now()
-		err := s.runRound(ctx, startedAt)
-		if previous := s.GetStatus().Err; err != nil && previous == nil && ctx.Err() == nil {
-			s.options.Logger.Warn("the continuous backup fails", "error", err)
-		} else if err == nil && previous != nil {
-			s.options.Logger.Info("the continuous backup works again")
-		}
-		s.mutex.Lock()
-		s.err, s.isGrowing = err, s.isGrowing || err != nil
-		s.mutex.Unlock()
+		s.RunRound(ctx, startedAt)
 	}
 }
 
-func (s *Service) runRound(ctx context.Context, startedAt time.Time) error {
+// RunRound is one step of Run, for a caller with its own clock.
+func (s *Service) RunRound(ctx context.Context, startedAt time.Time) {
+	err := s.extendBackup(ctx, startedAt)
+	if previous := s.GetStatus().Err; err != nil && previous == nil && ctx.Err() == nil {
+		s.options.Logger.Warn("the continuous backup fails", "error", err)
+	} else if err == nil && previous != nil {
+		s.options.Logger.Info("the continuous backup works again")
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err, s.isGrowing = err, s.isGrowing || err != nil
+}
+
+func (s *Service) extendBackup(ctx context.Context, startedAt time.Time) error {
 	snapshot, isLeader, err := s.options.TakeSnapshot(ctx)
 	if err != nil || !isLeader {
 		// A leader that is not ready says so itself, and its backup ages.

@@ -67,6 +67,11 @@ func (w *writer) load(ctx context.Context, snapshot Snapshot) error {
 		return nil
 	case err != nil:
 		return err
+	case latest.clusterID.Compare(snapshot.ClusterID) > 0:
+		// A restore that does not know that ID draws an earlier one if either clock is wrong.
+		const format = "%w: %s; unless that cluster still runs, restore from the backup, " +
+			"or delete the objects in %s to begin it anew"
+		return fmt.Errorf(format, errLaterWriter, name, w.GetHeadDirectory())
 	case name > w.prefix && !strings.HasPrefix(name, w.prefix):
 		return fmt.Errorf("%w: %s", errLaterWriter, name)
 	}

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -27,6 +28,9 @@ type Backup struct {
 	isMarked bool
 	// isSurvivor means that two of the disks are empty, so that `lace recover` tells the nodes.
 	isSurvivor bool
+	// files are those of the own chain. completeAt is zero, except in a continuous backup.
+	files      []*bytes.Buffer
+	completeAt time.Time
 }
 
 // SnapshotDisks returns a backup made of volume snapshots.
@@ -50,24 +54,28 @@ func (n *Node) BackUpOwnChain(done func(Backup)) {
 		if err != nil {
 			return
 		}
-		disk, directory := simdisk.New(0), path.Join(dataDirectory, datadir.Own)
-		n.simulation.check(n, disk.FS().MkdirAll(directory, 0o700))
-		var names []string
-		var contents []*bytes.Buffer
-		err = source.WriteFiles(func(name string, _ int64) (io.Writer, error) {
-			names, contents = append(names, name), append(contents, &bytes.Buffer{})
-			return contents[len(contents)-1], nil
-		})
-		for index, name := range names {
-			err = errors.Join(err, durable.ReplaceFile(disk.FS(), path.Join(directory, name), contents[index].Bytes()))
-		}
-		if !n.exposure.IsDiskCorrupt {
+		if backup, err := collectBackup(source.WriteFiles); !n.exposure.IsDiskCorrupt {
 			n.simulation.check(n, err)
-			backup := newBackup(disk)
-			backup.isMarked = true
 			done(backup)
 		}
 	})
+}
+
+// collectBackup returns what `lace restore` makes of the files of an own chain.
+func collectBackup(writeFiles func(create func(name string, size int64) (io.Writer, error)) error) (Backup, error) {
+	disk, directory := simdisk.New(0), path.Join(dataDirectory, datadir.Own)
+	var names []string
+	var contents []*bytes.Buffer
+	err := errors.Join(disk.FS().MkdirAll(directory, 0o700), writeFiles(func(name string, _ int64) (io.Writer, error) {
+		names, contents = append(names, name), append(contents, &bytes.Buffer{})
+		return contents[len(contents)-1], nil
+	}))
+	for index, name := range names {
+		err = errors.Join(err, durable.ReplaceFile(disk.FS(), path.Join(directory, name), contents[index].Bytes()))
+	}
+	backup := newBackup(disk)
+	backup.isMarked, backup.files = true, contents
+	return backup, err
 }
 
 // findSpreadSequence returns the last block of the organization that another one holds.
@@ -183,12 +191,14 @@ func (o *Organization) RestoreAll(backup Backup) {
 	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.findSpreadSequence(), 0
 	o.mayDiverge, o.isRotating = backup.mayDiverge, false
 	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
+	var before []Record
 	for _, record := range o.records {
-		record.mayBeLost = true
+		before, record.mayBeLost = append(before, *record), true
 		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
 		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(
 			block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence), o.restoredSequence)
 	}
+	o.keepBackedUpRecords(&backup, before)
 }
 
 // emptyDiscardedDisks plays the operator, who empties a disk from before a restore if its node asks for that,

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,9 @@ type Record struct {
 	// Content is the last available record that a node has returned, with its salts.
 	Content *block.Record
 
+	// acknowledgedAt and erasedAt are when a client has first learned that, or zero.
+	acknowledgedAt, erasedAt time.Time
+
 	hasDroppedReferences bool
 	isErasureRequested   bool
 	isErased             bool
@@ -34,6 +38,12 @@ type Record struct {
 
 // IsAcknowledged reports whether some node has acknowledged the append.
 func (r *Record) IsAcknowledged() bool { return r.ID.Sequence > 0 }
+
+func (r *Record) noteErasure(now time.Time) {
+	if !r.isErased {
+		r.isErased, r.erasedAt = true, now
+	}
+}
 
 // retryOperation calls attempt with random nodes until it reports success. A
 // reply can be lost, or arrive after the next attempt has started.
@@ -142,7 +152,7 @@ func (n *Node) checkAppendResult(record *Record, result sequencer.AppendResult) 
 	if record.IsAcknowledged() && record.ID != result.ID {
 		s.failf("P1: %v has acknowledged %v for a retry of %v", n, result.ID, record.ID)
 	}
-	record.ID = result.ID
+	record.ID, record.acknowledgedAt = result.ID, cmp.Or(record.acknowledgedAt, s.Clock.Now())
 	return true
 }
 
@@ -198,7 +208,7 @@ func (n *Node) checkContent(record *Record, content *sequencer.Content, wasErase
 			actual.Terms.Salt != (block.Salt{}) {
 			return fmt.Errorf("P5: erased block %v has returned content or salts", record.ID)
 		}
-		record.isErased = true
+		record.noteErasure(n.simulation.Clock.Now())
 	case content.State != sequencer.ContentAvailable:
 		return fmt.Errorf("P1: the content of %v is in state %d", record.ID, content.State)
 	case wasErased:
@@ -233,7 +243,9 @@ func (o *Organization) Erase(records ...*Record) {
 				node.checkRetryable(err)
 			}
 			for _, record := range records {
-				record.isErased = record.isErased || err == nil
+				if err == nil {
+					record.noteErasure(o.simulation.Clock.Now())
+				}
 			}
 			reply(err == nil)
 		})

@@ -254,6 +254,9 @@ func (i *injector) restoreOrganization(target *Node) func() {
 		backup = o.snapshotSurvivor(target)
 		backup.isMarked = true
 	}
+	if continuous, isRead := o.readBackup(); isRead && i.random.IntN(4) > 0 {
+		backup = continuous
+	}
 	holders := o.listChainHolders()
 	if len(o.listRunning()) > 0 || len(holders) == 0 {
 		o.Start()
@@ -273,6 +276,8 @@ func (i *injector) restoreOrganization(target *Node) func() {
 	i.backups[o] = []Backup{newBackup(simdisk.New(0))}
 	if o.RestoreAll(backup); backup.isSurvivor {
 		i.counts["loss of two disks"]++
+	} else if !backup.completeAt.IsZero() {
+		i.counts["restore from the continuous backup"]++
 	}
 	if i.random.IntN(2) == 0 {
 		return o.Start

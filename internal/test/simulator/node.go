@@ -172,6 +172,9 @@ func (n *Node) Start() {
 	s.mesh.Attach(n.peer, n.wrapMeshHandler(started.core.Replica))
 	s.documents.Attach(n.peer, started.core.Replica.NewDocumentHandler())
 	s.cluster.Attach(n.peer, started.core.Sequencer)
+	if o.backupStore != nil {
+		n.startBackup()
+	}
 	n.exposure.Restart()
 	n.inspectBlocks()
 	if n.process != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/faultystore"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -37,6 +38,8 @@ type Organization struct {
 	destroyedKeys []block.PublicKey
 	keyring       *signer.Keyring
 	records       []*Record
+	// backupStore is nil without a continuous backup.
+	backupStore *backupStore
 	// keepsDiscardedDisks keeps the operator from emptying a disk from before a restore.
 	keepsDiscardedDisks bool
 	// restoredSequence is the last own block that survived a restore of all three nodes.
@@ -79,6 +82,9 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 	o.addKey(member.SigningKey)
 	if s.config.HasArchives {
 		o.createObjectStore()
+	}
+	if s.config.HasBackups && o.isHonest {
+		o.backupStore = &backupStore{objects: faultystore.New(), heads: faultystore.New(), versions: faultystore.New()}
 	}
 	for nodeIndex := range network.NodeCount {
 		node := &Node{

@@ -76,3 +76,29 @@ func TestRecordSurvivesTheLossOfTwoDisks(t *testing.T) {
 	s.WaitUntilReady()
 	s.CheckFinalState()
 }
+
+// The release needs the links to the third node, and then a round trip between the partners.
+func TestTwoNodesAppendIfAPartnerDiesJustAsTheThirdReturns(t *testing.T) {
+	s, o := startBeyondFaultModel(t)
+	partner := o.Nodes[1]
+	heal := s.Isolate(o.Nodes[2])
+	s.Clock.RunFor(pairingDuration)
+	heal()
+	partner.Kill()
+	o.appendAndWait(1)
+}
+
+// The keys cost more than half of the quota, so appends wait for about 12 s of its refill.
+func TestAppendsResumeInTimeAfterManyKeyRotations(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	s := startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(smallQuota)})
+	o := s.Organizations[0]
+	o.appendAndWait(1)
+	for range 100 {
+		o.RotateKey()
+		s.Clock.RunFor(50 * time.Millisecond)
+	}
+	o.appendAndWait(1)
+}

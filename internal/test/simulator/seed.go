@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/logbackup"
 	"github.com/salvora/blocklace/internal/test/simulator/simnet"
 	"github.com/salvora/blocklace/roster"
 )
@@ -42,12 +43,18 @@ func RunArchivedSeed(reporter Reporter, seed uint64, log io.Writer) Result {
 	return runSeed(reporter, Config{Seed: seed, Log: log, HasArchives: true})
 }
 
+// RunBackedUpSeed is RunSeed with continuous backups, whose stores fail, and from which all three nodes are restored.
+func RunBackedUpSeed(reporter Reporter, seed uint64, log io.Writer) Result {
+	return runSeed(reporter, Config{Seed: seed, Log: log, HasBackups: true, HasArchives: seed%3 == 0})
+}
+
 // runSeed draws all of the configuration that variant leaves zero.
 func runSeed(reporter Reporter, variant Config) Result {
 	seed, log, isMixed := variant.Seed, variant.Log, variant.StartsAtPreviousVersion
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := drawConfig(random)
 	config.Seed, config.Log, config.StartsAtPreviousVersion = seed, log, isMixed
+	config.HasBackups = variant.HasBackups
 	config.SpareCPUPeriod = time.Duration(seed%4/2) * 5 * time.Second
 	config.StagedBytes = [...]int{0, 0, 0, 1, 500}[seed%5]
 	if config.HasArchives = variant.HasArchives; config.HasArchives {
@@ -71,6 +78,10 @@ func runSeed(reporter Reporter, variant Config) Result {
 		injector.addStoreFaults()
 		s.Clock.RunFor(archiveWarmUp)
 	}
+	if config.HasBackups {
+		injector.addBackupFaults()
+		s.Clock.RunFor(2 * logbackup.RoundInterval)
+	}
 	for range 1 + random.IntN(2) {
 		injector.injectFaults(s.Clock.DrawDuration(2*time.Second, 8*time.Second))
 		s.WaitForSync()
@@ -82,6 +93,12 @@ func runSeed(reporter Reporter, variant Config) Result {
 		stop()
 	}
 	s.CheckFinalState()
+	if config.HasBackups {
+		s.checkBackups()
+		for _, stop := range s.stopBackups {
+			stop()
+		}
+	}
 
 	result := Result{TraceDigest: s.TraceDigest(), SimulatedTime: s.Clock.Elapsed(), FaultCounts: injector.counts}
 	for _, organization := range s.Organizations {

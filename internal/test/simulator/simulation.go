@@ -66,6 +66,8 @@ type Config struct {
 	// HasArchives gives each organization an object store, beside which about WindowBytes stay on each node.
 	HasArchives bool
 	WindowBytes int64
+	// HasBackups gives each honest organization a continuous backup.
+	HasBackups bool
 	// ReplyLossRate is the share of replies that clients do not receive.
 	ReplyLossRate float64
 
@@ -94,6 +96,8 @@ type Simulation struct {
 	admission     []byte
 	partitions    []*partition
 	decisions     []*jointDecision
+	// stopBackups end the coroutines of the continuous backups.
+	stopBackups []func()
 }
 
 // New starts a consortium. Simulated time passes only in the methods of Clock

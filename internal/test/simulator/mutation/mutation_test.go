@@ -176,6 +176,20 @@ var mutations = []mutation{
 		test:        "TestImportedForksAreChargedToTheImporter",
 	},
 	{
+		name: "keep erased records in the backup", directory: "own/logbackup",
+		original:    "next.keys.clear(ctx, changes, sequences)",
+		replacement: "next.keys.clear(ctx, changes, sequences[:len(sequences)/2])",
+		expected:    `P5: the backup of .* which was erased before its time`,
+		test:        "TestSeedsWithContinuousBackup",
+	},
+	{
+		name: "keep a backup's earlier heads", directory: "own/logbackup",
+		original:    "for _, name := range names[:position] {",
+		replacement: "for _, name := range names[min(1, position):position] {",
+		expected:    `P5: the head .* opens the erased`,
+		test:        "TestSeedsWithContinuousBackup",
+	},
+	{
 		name: "half of the governors revoke", directory: "../roster",
 		original:    "amendment.Revoke != nil && isLegacy",
 		replacement: "amendment.Revoke != nil",
