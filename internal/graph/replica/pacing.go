@@ -73,9 +73,10 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
-	p.speed.update(p.getDelay(), p.isCatchingUp.Load() || table.Congestion.HasQueues(now), now)
+	interval := time.Duration(p.publishInterval.Load())
+	p.speed.update(p.getDelay(), interval, p.isCatchingUp.Load() || table.Congestion.HasQueues(now), now)
 	p.followNeighbors(links)
-	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate))
+	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate, p.tickInterval))
 }
 
 func (p *pacing) setPublishInterval(affordable time.Duration, needsHold bool) {
@@ -86,7 +87,7 @@ func (p *pacing) setPublishInterval(affordable time.Duration, needsHold bool) {
 	tickCount := max(int64((affordable+p.tickInterval-1)/p.tickInterval), minTickCount)
 	interval, hold := tickCount*int64(p.tickInterval), int64(0)
 	if needsHold && tickCount > minTickCount {
-		hold = int64(holdShare * float64(interval))
+		hold = interval - int64(p.tickInterval)
 	}
 	p.publishInterval.Store(interval)
 	p.publishHold.Store(hold)

@@ -17,7 +17,7 @@ func TestPublishIntervalFollowsTheActiveMembersAndTheirRates(t *testing.T) {
 	}{
 		{0, 0, false, 60, 0}, {30, 1000, false, 60, 0}, {225, 1000, false, 60, 0}, {226, 1000, false, 80, 0},
 		{300, 150, false, 80, 0}, {300, 5, false, 60, 0}, {1000, 1000, false, 280, 0},
-		{1000, 6, false, 140, 105}, {1000, 2, false, 140, 0}, {1000, 8, true, 280, 0},
+		{1000, 6, false, 140, 120}, {1000, 2, false, 140, 0}, {1000, 8, true, 280, 0},
 	} {
 		table, now := routing.NewTable(network.Peer{}, true), time.Unix(1e9, 0)
 		for index := range test.creatorCount {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -19,10 +20,13 @@ const (
 	// baseRangeRate is the number of signed ranges per second that the whole mesh aims at, at speed 1.
 	baseRangeRate = 3750
 	// rangeRateStep rounds the rate, so that it seldom has to spread anew.
-	rangeRateStep = baseRangeRate / 5
+	rangeRateStep = baseRangeRate / 10
 	// maxRangeRateGrowth bounds a node's rate by the one that it has carried: an idle machine says nothing about
 	// what a range costs there.
 	maxRangeRateGrowth = 2
+	// maxPredictedLoad bounds it too. A node's speed rises while a slower node sets the mesh's rate, and would overload
+	// it once that node has recovered.
+	maxPredictedLoad = 1.25
 
 	// maxTicksPerPublication leaves the spare time of a large mesh to its ranges, which then gain far more than ticks.
 	// It holds up to 2/3 of the base interval. A longer tick at a high rate of ranges would count as a processing delay.
@@ -31,6 +35,13 @@ const (
 	speedInterval = 500 * time.Millisecond
 	// The speed rises while the machine has CPU time to spare, and the loop is less busy than this.
 	targetLoopShare = 0.4
+	// Beyond longPublishInterval, a lower rate delays blocks by far more than a busier loop does, so the target grows
+	// with the square root of the interval, up to maxLoopShare.
+	longPublishInterval = 200 * time.Millisecond
+	maxLoopShare        = 0.6
+	// loopShareWeight is that of the last measurement. Each dip of one node's rate lasts for seconds in the whole mesh,
+	// so a garbage collection or a burst must not cause one.
+	loopShareWeight = 1.0 / 3
 )
 
 // speedControl sets a node's speed.
@@ -40,6 +51,8 @@ type speedControl struct {
 	ignoresLoad bool
 	speed       float64
 	rangeRate   uint64
+	// loopShare and carriedRate are moving averages.
+	loopShare, carriedRate float64
 	// work and rangeCount are the totals since measuredAt.
 	measuredAt time.Time
 	work       time.Duration
@@ -47,18 +60,17 @@ type speedControl struct {
 }
 
 // update adjusts the speed if that is due. isStrained means that the node or its links cannot keep up.
-func (s *speedControl) update(processingDelay time.Duration, isStrained bool, now time.Time) {
+func (s *speedControl) update(processingDelay, publishInterval time.Duration, isStrained bool, now time.Time) {
 	elapsed := now.Sub(s.measuredAt).Abs()
 	if elapsed < speedInterval {
 		return
 	}
-	load := max(s.getCPULoad(), s.work.Seconds()/elapsed.Seconds()/targetLoopShare)
-	if processingDelay > unloadedDelay {
-		load = max(load, float64(processingDelay)/float64(unloadedDelay))
-	}
+	s.loopShare += loopShareWeight * (s.work.Seconds()/elapsed.Seconds() - s.loopShare)
+	s.carriedRate += loopShareWeight * (float64(s.rangeCount)/elapsed.Seconds() - s.carriedRate)
+	load := s.computeLoad(processingDelay, publishInterval)
 	switch {
 	case s.ignoresLoad:
-		s.speed = maxSpeed
+		s.speed, load = maxSpeed, 0
 	case isStrained:
 		s.speed /= 2
 	case load > 1:
@@ -67,11 +79,21 @@ func (s *speedControl) update(processingDelay time.Duration, isStrained bool, no
 		s.speed *= 1 + (1-load)/2
 	}
 	s.speed = min(max(s.speed, 1), maxSpeed)
-	// The carried rate varies widely between two measurements where the publish interval is as long as they are.
-	provenRate := max(maxRangeRateGrowth*float64(s.rangeCount)/elapsed.Seconds(), float64(s.rangeRate)-rangeRateStep)
+	provenRate := max(s.carriedRate*min(maxRangeRateGrowth, maxPredictedLoad/load), float64(s.rangeRate)-rangeRateStep)
 	rate := min(s.speed*baseRangeRate, provenRate)
 	s.rangeRate = max(uint64(rate)/rangeRateStep*rangeRateStep, baseRangeRate)
 	s.measuredAt, s.work, s.rangeCount = now, 0, 0
+}
+
+// computeLoad returns the use of the scarcest resource, relative to its target.
+func (s *speedControl) computeLoad(processingDelay, publishInterval time.Duration) float64 {
+	scale := math.Sqrt(max(publishInterval.Seconds()/longPublishInterval.Seconds(), 1))
+	load := max(s.getCPULoad(), s.loopShare/min(targetLoopShare*scale, maxLoopShare))
+	// The delay includes a tick's own work, which exceeds unloadedDelay in the long ticks of a large mesh.
+	if toleratedDelay := max(unloadedDelay, publishInterval/maxTicksPerPublication); processingDelay > toleratedDelay {
+		load = max(load, processingDelay.Seconds()/toleratedDelay.Seconds())
+	}
+	return load
 }
 
 // paceLink is the pace of one link.

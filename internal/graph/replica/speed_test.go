@@ -128,7 +128,7 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 	now := time.Time{}
 	advance := func() {
 		now, control.rangeCount = now.Add(speedInterval), uint64(float64(carriedRate)*speedInterval.Seconds())
-		control.update(0, false, now)
+		control.update(0, 0, false, now)
 	}
 	if advance(); control.rangeRate != baseRangeRate {
 		t.Errorf("an idle node takes %d ranges per second, expected %d", control.rangeRate, baseRangeRate)
@@ -139,5 +139,37 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 	}
 	if load := control.getCPULoad(); math.Abs(load-1) > 0.1 {
 		t.Errorf("the load is %.2f at %d ranges per second, expected 1", load, carriedRate)
+	}
+}
+
+// The costs are those of a node among 3,000 members. At speed 1, the work of its ticks alone exceeds unloadedDelay.
+func TestLargeMeshLeavesTheBaseRateAndKeepsItsRateThroughABurst(t *testing.T) {
+	const memberCount, fixedShare, rangeCost = 3000, 0.18, 40 * time.Microsecond
+	control := speedControl{speed: 1, rangeRate: baseRangeRate, getCPULoad: func() float64 { return 0.5 }}
+	now := time.Time{}
+	advance := func(extraShare float64) {
+		rate := float64(control.rangeRate)
+		share := fixedShare + extraShare + rate*rangeCost.Seconds()
+		tickInterval := max(float64(DefaultFlushInterval)/control.speed, float64(DefaultFlushInterval*2/3))
+		now, control.rangeCount = now.Add(speedInterval), uint64(rate*speedInterval.Seconds())
+		control.work = time.Duration(share * float64(speedInterval))
+		delay := 2*time.Millisecond + time.Duration(share*tickInterval)
+		control.update(delay, time.Duration(memberCount/rate*float64(time.Second)), false, now)
+	}
+	for range 20 {
+		advance(0)
+	}
+	settledRate := control.rangeRate
+	if settledRate < 2*baseRangeRate {
+		t.Fatalf("the rate settles at %d ranges per second, expected at least %d", settledRate, 2*baseRangeRate)
+	}
+	if advance(0.15); control.rangeRate < settledRate*9/10 {
+		t.Errorf("one busy measurement has lowered the rate from %d to %d", settledRate, control.rangeRate)
+	}
+	for range 10 {
+		advance(0.5)
+	}
+	if control.rangeRate != baseRangeRate {
+		t.Errorf("a lasting overload leaves the rate at %d, expected %d", control.rangeRate, baseRangeRate)
 	}
 }
