@@ -30,7 +30,8 @@ const (
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
-	minIdleCount = 1 << 17
+	minIdleCount    = 1 << 17
+	idleSampleCount = 16
 )
 
 // Verifier implements block.Verifier.
@@ -178,9 +179,13 @@ func (v *Verifier) takeTable(windowBits int) table {
 	return taken
 }
 
-// removeIdleTable returns nil if all tables are in use.
+// removeIdleTable returns nil if all of idleSampleCount random tables are in use.
 func (v *Verifier) removeIdleTable() *keyTable {
+	sampleCount := 0
 	for key, candidate := range v.tables {
+		if sampleCount++; sampleCount > idleSampleCount {
+			break
+		}
 		if v.checkCount.Load()-candidate.usedAt.Load() >= minIdleCount {
 			delete(v.tables, key)
 			return candidate
