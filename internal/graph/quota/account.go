@@ -46,7 +46,10 @@ func (b *bucket) refill(seconds float64) { b.usedBytes = max(b.usedBytes-seconds
 type memberState struct {
 	id block.MemberID
 	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
-	account, allowance            bucket
+	account, allowance bucket
+	// refilledDuration is the part of sweep.elapsed for which the buckets were refilled.
+	refilledDuration              time.Duration
+	isWatched                     bool
 	branchCounts, maxBranchCounts blockstore.BranchCounts
 	maxRelayedCount               uint64
 	credit                        branchCredit

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
-	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -103,10 +102,7 @@ func (l *Ledger) loadBalances() error {
 	return reader.Err()
 }
 
-func (l *Ledger) saveIfOutdated() {
-	if l.file.isSaving || !slices.ContainsFunc(l.order, l.file.isOutdated) {
-		return
-	}
+func (l *Ledger) saveBalances() {
 	l.file.isSaving = true
 	var data []byte
 	for _, current := range l.order {

@@ -70,6 +70,7 @@ type Ledger struct {
 	own     ownState
 	tips    tipBudget
 	file    balanceFile
+	sweep   sweep
 	// referenceLimits maps a member's ID to the result of GetReferenceLimit, unless that is Unlimited.
 	referenceLimits     sync.Map
 	allowanceDebitCount uint64
@@ -103,6 +104,7 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 			current = l.file.restoreMember(member.ID)
 			sample := headSample{l.options.View.Head(member.ID).Sequence, current.account.usedBytes}
 			current.pacing = pacingState{settled: sample, latest: sample}
+			current.refilledDuration = l.sweep.elapsed
 			l.members[member.ID] = current
 		}
 		switch {
@@ -115,6 +117,7 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 		}
 		current.setQuota(member.Quota, cmp.Or(members.Settings().Quota, roster.DefaultQuota()), convictionCount)
 		l.order = append(l.order, current)
+		l.sweep.watch(current)
 		l.updateLimit(current)
 	}
 	l.updateOwnUsage()
@@ -155,6 +158,7 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 		if creator == nil {
 			continue // A sibling's pack can extend a stored chain whose creator is not, or not yet, in the roster.
 		}
+		l.refillMember(creator)
 		l.adoptSiblingAllowance(creator, signed.Last())
 		if creator.id == l.options.Self {
 			l.chargeOwnRange(creator, signed)
@@ -169,55 +173,13 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 		if creator.account.getBalance() <= 0 && !creator.isExhausted {
 			l.updateLimit(creator)
 		}
+		if !creator.needsWatching() {
+			continue
+		}
+		l.sweep.watch(creator)
 		if !creator.pacing.hasReferenceLimit() {
 			l.updateReferenceLimit(creator)
 		}
-	}
-}
-
-// Advance refills the buckets and follows the neighbors' advertisements.
-// isRecovered tells that the node holds what its siblings held when it started.
-func (l *Ledger) Advance(now time.Time, isRecovered bool) {
-	elapsed := max(now.Sub(l.refilledAt), 0)
-	seconds := elapsed.Seconds()
-	l.refilledAt = now
-	for _, current := range l.order {
-		current.allowance.refill(seconds)
-		current.adoptIndirectCount(now)
-		if current.id == l.options.Self {
-			l.refillOwnAccount(current, now)
-			l.applyPeerReports(current, seconds)
-			l.tips.usedBytes = max(l.tips.usedBytes-seconds*ownRefillShare*current.allowance.bytesPerSecond, 0)
-			continue
-		}
-		current.account.refill(seconds)
-		current.overhead.refill(seconds)
-		current.credit.accrue(elapsed)
-		l.refillRelayedBranches(current, seconds)
-		l.trackHistory(current, isRecovered)
-		if current.isExhausted {
-			l.updateLimit(current)
-		}
-		l.updateReferenceLimit(current)
-		l.sampleHead(current, now)
-	}
-	l.isNew = l.isNew && (!isRecovered || !l.options.Holdings.HaveMostPeersReported())
-	l.updateOwnUsage()
-	l.saveIfOutdated()
-}
-
-// trackHistory refills an account once a new node has loaded the member's history. Other nodes admitted that over
-// a long time, and its price would make every busy member look like a flooder.
-func (l *Ledger) trackHistory(current *memberState, isRecovered bool) {
-	switch holdings := l.options.Holdings; {
-	case l.isNew:
-		sequence, _ := holdings.GetSequenceAtPeerQuorum(current.id)
-		if !isRecovered {
-			sequence = max(sequence, holdings.GetSequenceAtAnySibling(current.id))
-		}
-		current.historySequence = max(current.historySequence, sequence)
-	case current.historySequence > 0 && l.options.View.Head(current.id).Sequence >= current.historySequence:
-		current.historySequence, current.account.usedBytes, current.pacing.exhaustedAt = 0, 0, time.Time{}
 	}
 }
 

@@ -261,6 +261,8 @@ func (p *Plan) Commit() {
 		if !isPlanned {
 			continue
 		}
+		p.ledger.refillMember(member)
+		p.ledger.sweep.watch(member)
 		member.overhead.usedBytes += entry.overheadBytes
 		member.relayedEnds = entry.relayedEnds
 		member.credit.debit(member.countRelayedBranches(), entry.relayedBranchCount, member.maxRelayedCount)

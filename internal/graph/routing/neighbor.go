@@ -279,7 +279,7 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 				return err
 			}
 			n.routes[entry.Creator].distance = uint16(entry.Distance)
-			n.table.creators[entry.Creator].isRouteOutdated = true
+			n.table.outdatedCreators.add(entry.Creator)
 		}
 	case *wire.Subscribe:
 		if err := n.checkCreator(message.Creator); err != nil {
@@ -307,7 +307,8 @@ func (n *Neighbor) setSubscribed(index int, isSubscribed bool) {
 	if route.isSubscribed == isSubscribed {
 		return
 	}
-	route.isSubscribed, creator.isRouteOutdated = isSubscribed, true
+	route.isSubscribed = isSubscribed
+	n.table.outdatedCreators.add(index)
 	if isSubscribed {
 		n.subscriptionCount++
 		creator.subscribers = append(creator.subscribers, n)

@@ -48,20 +48,18 @@ func (t *Table) SelectParents(now time.Time) {
 	if hasSecondEntry := t.isEntryRedundant && t.canCarryTwoCopies(now); hasSecondEntry != t.hasSecondEntry {
 		t.hasSecondEntry, t.areAllRoutesOutdated = hasSecondEntry, true
 	}
-	for index := range t.creators {
-		creator := &t.creators[index]
-		if t.areAllRoutesOutdated || creator.isRouteOutdated {
-			t.selectParent(index, now)
-			creator.distance, creator.isRouteOutdated = t.computeDistance(index), false
-			t.changedCreators.add(index)
-		}
-		wasWithdrawn := creator.reachability.isWithdrawn()
-		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.OwnDelay.getPenalty(), now)
-		if creator.reachability.isWithdrawn() != wasWithdrawn {
-			t.changedCreators.add(index)
-		}
+	for index := 0; t.areAllRoutesOutdated && index < len(t.creators); index++ {
+		t.outdatedCreators.add(index)
 	}
 	t.areAllRoutesOutdated = false
+	t.outdatedCreators.retain(func(index int) bool {
+		creator := &t.creators[index]
+		t.selectParent(index, now)
+		creator.distance = t.computeDistance(index)
+		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.OwnDelay.getPenalty(), now)
+		t.changedCreators.add(index)
+		return creator.reachability.isWithdrawn()
+	})
 }
 
 func (t *Table) selectParent(index int, now time.Time) {

@@ -72,7 +72,8 @@ func (c *creatorState) isTakenFrom(neighbor *Neighbor) bool {
 func (t *Table) setParent(index int, parent *Neighbor) {
 	creator := &t.creators[index]
 	previous := creator.parent
-	creator.parent, creator.isRouteOutdated = parent, true
+	creator.parent = parent
+	t.outdatedCreators.add(index)
 	t.releaseSubscription(index, previous)
 }
 
@@ -104,7 +105,8 @@ func (t *Table) setTentativeTarget(index int, target uint64, now time.Time) {
 func (t *Table) endTentative(index int) {
 	creator := &t.creators[index]
 	if previous := creator.tentative.neighbor; previous != nil {
-		creator.tentative, creator.isRouteOutdated = tentativeSubscription{}, true
+		creator.tentative = tentativeSubscription{}
+		t.outdatedCreators.add(index)
 		t.releaseSubscription(index, previous)
 	}
 }

@@ -51,7 +51,6 @@ type creatorState struct {
 	tentative           tentativeSubscription
 	// distance is over the parent, and entryDistance over this node's best link to another organization.
 	distance, entryDistance uint16
-	isRouteOutdated         bool
 
 	reachability reachability
 }
@@ -74,6 +73,8 @@ type Table struct {
 	tentativeCreators                []int           // a superset of the creators whose tentative subscription has a deadline
 	areAllRoutesOutdated             bool
 	hedges                           hedgeBudget
+	// outdatedCreators are due for the next selection of parents.
+	outdatedCreators creatorSet
 	// changedCreators may have a new sequence or distance, and are not yet in each neighbor's unadvertised.
 	changedCreators creatorSet
 	// recentCreators is a superset of those that have a hedge, or have published within quietPeriod.
@@ -119,9 +120,10 @@ func (t *Table) AddCreators(ids []block.MemberID) {
 	for _, id := range ids {
 		if _, isKnown := t.indexes[id]; !isKnown {
 			t.indexes[id] = len(t.creators)
+			t.outdatedCreators.add(len(t.creators))
 			t.creators = append(t.creators, creatorState{
 				id: id, limit: Unlimited, distance: wire.Unreachable,
-				entryDistance: wire.Unreachable, isRouteOutdated: true,
+				entryDistance: wire.Unreachable,
 			})
 			added = append(added, id)
 		}
@@ -149,7 +151,8 @@ func (t *Table) SetProgress(creator int, committed, received uint64) {
 // SetLimit stops live traffic of a barred or exhausted creator after a sequence.
 func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 	isRaised := limit > t.creators[creator].limit
-	t.creators[creator].limit, t.creators[creator].isRouteOutdated = limit, true
+	t.creators[creator].limit = limit
+	t.outdatedCreators.add(creator)
 	t.changedCreators.add(creator)
 	if t.creators[creator].committed >= limit {
 		t.endTentative(creator)

@@ -29,7 +29,7 @@ const (
 	Importer
 	Offender
 	SecondOffender
-	memberCount
+	minMemberCount
 )
 
 // Node is one node's store and ledger. Its neighbors advertise no other member's block. All nodes have the same members.
@@ -57,6 +57,12 @@ func (silentNeighbors) HaveMostPeersReported() bool                           { 
 
 // NewNode returns a node with an empty store.
 func NewNode(tb testing.TB) *Node {
+	tb.Helper()
+	return NewNodeAmong(tb, minMemberCount)
+}
+
+// NewNodeAmong is NewNode in a network of memberCount members.
+func NewNodeAmong(tb testing.TB, memberCount int) *Node {
 	tb.Helper()
 	n := &Node{t: tb, clock: scheduler.New(1), Limits: map[block.MemberID]uint64{}}
 	n.Network = testnetwork.New(1, memberCount, func(genesis *roster.Genesis) {
