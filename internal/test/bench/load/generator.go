@@ -109,7 +109,8 @@ func (g *Generator) Run(ctx context.Context) {
 	for streamIndex := range g.trial.Workload.Streams {
 		group.Go(func() {
 			defer g.pendingCount.Add(-1)
-			if g.trial.Workload.Streams[streamIndex].Operation == workload.Decide {
+			stream := &g.trial.Workload.Streams[streamIndex]
+			if stream.Operation == workload.Decide {
 				return // RunDecisions issues it.
 			}
 			for arrival := range g.trial.Workload.GenerateArrivals(streamIndex, g.options.Organization) {
@@ -117,17 +118,34 @@ func (g *Generator) Run(ctx context.Context) {
 					continue
 				}
 				g.trial.Clock.SleepUntil(ctx, arrival.Time)
-				for _, request := range arrival.Requests {
+				for requests := range slices.Chunk(arrival.Requests, countRequestsPerCall(stream)) {
 					g.pendingCount.Add(1)
 					group.Go(func() {
 						defer g.pendingCount.Add(-1)
-						g.execute(ctx, streamIndex, arrival.Time, request)
+						if len(requests) > 1 {
+							g.appendBatch(ctx, arrival.Time, requests)
+						} else {
+							g.execute(ctx, streamIndex, arrival.Time, requests[0])
+						}
 					})
 				}
 			}
 		})
 	}
 	group.Wait()
+}
+
+// countRequestsPerCall lets the appends of an arrival share calls, unless they are large or have references. With a call
+// each, a stall of seconds leaves 100,000 goroutines in this process, which then delay its link proxy until the links
+// time out. See journal/parallel-fetch.md.
+func countRequestsPerCall(stream *workload.Stream) int {
+	const maxRecordCount, maxPayloadBytes = 100, 2000
+	isLarge := func(sizes workload.SizeRange) bool { return sizes.Max > maxPayloadBytes }
+	if stream.Operation != workload.Append || stream.ReferenceFraction > 0 ||
+		slices.ContainsFunc(stream.PayloadBytes, isLarge) {
+		return 1
+	}
+	return maxRecordCount
 }
 
 func (g *Generator) isInShare(index uint64) bool {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -69,6 +70,31 @@ func (g *Generator) appendRecord(
 		return err
 	}
 	return g.addReceipt(r, response, isReferenceDropped)
+}
+
+// appendBatch appends records without references in one call, and records the outcome of each.
+func (g *Generator) appendBatch(ctx context.Context, scheduled time.Duration, requests []workload.Request) {
+	batch := &lacev1.BatchAppendRequest{Records: make([]*lacev1.AppendRequest, len(requests))}
+	for index, request := range requests {
+		batch.Records[index] = g.newRecord(request.Payload)
+		batch.Records[index].IdempotencyKey = rand.Text()
+	}
+	var response *lacev1.BatchAppendResponse
+	batchErr := retry(ctx, func() (err error) {
+		response, err = g.options.Client.BatchAppend(ctx, batch)
+		for _, result := range response.GetResults() {
+			err = cmp.Or(err, result.GetError().Err())
+		}
+		return err
+	})
+	for index, request := range requests {
+		err := batchErr
+		if err == nil {
+			r := &receipt{payload: request.Payload, scheduled: scheduled}
+			err = g.addReceipt(r, response.GetResults()[index].GetReceipt(), false)
+		}
+		g.recordOutcome(workload.Append, scheduled, err)
+	}
 }
 
 func (g *Generator) isRefusedReference(err error, creator block.MemberID) bool {
