@@ -85,6 +85,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	p.prefetchOverlaps(view)
 	for i := range p.ranges {
 		if p.resolveParentKey(&p.ranges[i], view) != nil {
 			p.predictParentKey(&p.ranges[i], view)
@@ -140,6 +141,21 @@ func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster, index blo
 		p.ranges[i].HashedRange, p.blockCount = hashed, p.blockCount+hashed.Count
 	}
 	return nil
+}
+
+// prefetchOverlaps joins the reads for the ranges that start below the floor. After a skip to the archive, the first
+// pack has one for each creator.
+func (p *Pack) prefetchOverlaps(view blockstore.View) {
+	var compared []block.ID
+	for i := range p.ranges {
+		if r := &p.ranges[i]; view.IsBelowFloor(r.Creator, r.First) {
+			lastBeforeHead := min(r.Last(), view.Head(r.Creator).Sequence-1)
+			compared = append(compared, r.ParentID(), block.ID{Creator: r.Creator, Sequence: lastBeforeHead})
+		}
+	}
+	if len(compared) > 0 {
+		_ = view.PrefetchHashes(compared) // The reads meet an error again.
+	}
 }
 
 // resolveParentKey sets r.parentKey from the pack or from the stored parent. It
