@@ -52,12 +52,14 @@ type Skip struct {
 	heads       block.Frontier
 	firstSerial uint32
 	// readSerial ends the segments that were read back.
-	readSerial uint32
+	readSerial   uint32
+	isExpendable bool
 }
 
 // StartSkip returns nil unless the store has no block beyond target, and that saves at least minSegmentCount segments or
-// as many as it discards, and then at least minSkippedCount.
-func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, error) {
+// as many as it discards, and then at least minSkippedCount. isExpendable means that neighbors have just sent all of
+// the store's blocks, so that only the next Open compares them with the archive.
+func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32, isExpendable bool) (*Skip, error) {
 	heads := s.Committed().ListAllHeads()
 	serial, err := s.archive.NewReader(target.Checkpoint).FindSerial(func(reached archive.Sequences) bool {
 		return !slices.ContainsFunc(heads, func(head block.ID) bool {
@@ -67,6 +69,9 @@ func (s *Store) StartSkip(target SkipTarget, minSegmentCount uint32) (*Skip, err
 	_, floorSerial := s.GetFloor()
 	if err != nil || serial+min(minSegmentCount, max(serial-min(serial, floorSerial), minSkippedCount)) > target.Serial {
 		return nil, err
+	}
+	if isExpendable {
+		return &Skip{store: s, target: target, isExpendable: true}, nil
 	}
 	if next, err := s.buildSkippedFloor(target); next == nil {
 		return nil, err
@@ -93,8 +98,10 @@ func (k *Skip) Advance() (isRequested bool, err error) {
 	if err != nil || !isCovered {
 		return false, err
 	}
-	if next, err := k.store.buildSkippedFloor(k.target); next == nil {
-		return false, cmp.Or(err, ErrSkipOvertaken)
+	if !k.isExpendable {
+		if next, err := k.store.buildSkippedFloor(k.target); next == nil {
+			return false, cmp.Or(err, ErrSkipOvertaken)
+		}
 	}
 	var c binenc.Codec
 	k.target.code(&c)

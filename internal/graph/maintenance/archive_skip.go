@@ -3,6 +3,7 @@ package maintenance
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/archive"
@@ -18,6 +19,8 @@ const (
 	maxFetchedBytes = 768 << 20
 	// minFetchedSegmentCount applies to a window of only a few segments.
 	minFetchedSegmentCount = 2
+	// expendablePeriod after a start without blocks, the node has only blocks that its neighbors have just sent.
+	expendablePeriod = 30 * time.Second
 )
 
 // skipper lets a node that is empty or far behind take the history from the archive, which two nodes have verified,
@@ -30,6 +33,8 @@ type skipper struct {
 	// target awaits its job, and skip its next one, unless they are nil.
 	target *blockstore.SkipTarget
 	skip   *blockstore.Skip
+	// emptyAt is the time of the start, or zero if the store had blocks then.
+	emptyAt time.Time
 }
 
 // countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
@@ -96,10 +101,10 @@ func (s *skipper) advance() {
 		})
 	case s.target != nil:
 		var skip *blockstore.Skip
-		target := *s.target
+		target, isExpendable := *s.target, s.Loop.Now().Sub(s.emptyAt).Abs() < expendablePeriod
 		s.target = nil
 		s.runJob(&s.jobs, func() (err error) {
-			skip, err = s.Store.StartSkip(target, fetchedCount)
+			skip, err = s.Store.StartSkip(target, fetchedCount, isExpendable)
 			return err
 		}, func() {
 			s.skip = skip

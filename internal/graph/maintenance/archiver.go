@@ -97,6 +97,9 @@ func newArchiver(options *Options, log CheckpointLog) *archiver {
 	a := &archiver{Options: options, log: log}
 	a.uploader.archiver, a.verifier.archiver, a.scrubber.archiver, a.skipper.archiver = a, a, a, a
 	a.scrubber.filler = gapFiller{Options: options, onFilled: a.scrubber.handleFilled}
+	if len(a.Store.Committed().MainHeads()) == 0 {
+		a.skipper.emptyAt = a.Loop.Now()
+	}
 	return a
 }
 
