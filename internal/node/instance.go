@@ -43,7 +43,9 @@ type instance struct {
 	replicaLoop   *eventloop.Runner
 	sequencerLoop *eventloop.Runner
 	transport     *transport.Transport
-	api           *apiserver.Server
+	// transportStarted is closed once transport is set.
+	transportStarted chan struct{}
+	api              *apiserver.Server
 	// stopArchive ends the requests to the object store, for which the loops and the API would wait.
 	stopArchive context.CancelFunc
 	// backup is nil without a continuous backup.
@@ -67,7 +69,7 @@ func (n *node) openInstance() (*instance, error) {
 	}
 	i := &instance{
 		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
-		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
+		failures: make(chan error, 1), targets: make(chan []transport.Target, 1), transportStarted: make(chan struct{}),
 	}
 	n.watchdog.Watch(i.replicaLoop, "replica", n.logger, nil) // Its readiness has an age of its own.
 	for _, start := range []func() error{i.openCore, i.startBackup, i.startAPI, i.startTransport} {
@@ -127,6 +129,7 @@ func (i *instance) startAPI() (err error) {
 		Finalized:     i.Finalized,
 		Calls:         n.calls,
 
+		FetchState:            i.newStateFetcher(),
 		ReadBackupIndex:       i.readBackupIndex,
 		CheckMeshCertificate:  i.checkMeshCertificate,
 		InboxRotationInterval: n.config.Inbox.RotationInterval.Duration,
@@ -176,9 +179,11 @@ func (i *instance) startTransport() error {
 		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
 		UnverifiedDocumentHandler: i.Replica.NewUnverifiedDocumentHandler(), Identify: pki.Identify,
 		MayAcceptUnverified: func() bool { return i.Sequencer.Status().IsRestored },
+		ServeStates:         i.api.ServeStates,
 		Counters:            &n.traffic, Monitor: n.monitor, Logger: n.logger.With("component", "transport"),
 	})
 	i.setTargets(<-i.targets)
+	close(i.transportStarted)
 	return nil
 }
 

@@ -35,6 +35,7 @@ func (s *backend) startInbox() *matching.Service {
 		Self: s.Self.Member, View: s.view, Replica: s.Replica, Chain: inboxChain{s.Sequencer}, Index: s.references,
 		Decisions: s.decisions, Finalized: cmp.Or(s.Finalized, new(protocol.Finalized)),
 		RotationInterval: cmp.Or(s.InboxRotationInterval, matching.DefaultRotationInterval),
+		FetchState:       s.FetchState,
 		FS:               s.FS, Directory: filepath.Join(s.Directory, inboxDirectoryName), Space: s.Space, Logger: s.Logger,
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/api/matching"
+	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/latency"
 	"github.com/salvora/blocklace/internal/base/protocol"
@@ -112,6 +113,8 @@ type Options struct {
 	Finalized *protocol.Finalized
 	// InboxRotationInterval is matching.Options.RotationInterval, or 0 for the default.
 	InboxRotationInterval time.Duration
+	// FetchState may be nil.
+	FetchState statecopy.Fetcher
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
 	// ReadBackupIndex returns the argument of Sequencer.RecoverFromSurvivor. It may be nil.
@@ -197,7 +200,7 @@ func New(options Options) (*Server, error) {
 		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
 		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
 		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
-		IsUpgradeFinalized: shared.isUpgradeFinalized,
+		IsUpgradeFinalized: shared.isUpgradeFinalized, FetchState: options.FetchState,
 	})
 	shared.inbox = shared.startInbox()
 	records := &recordService{shared}

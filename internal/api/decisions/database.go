@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/pagetree"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
@@ -27,6 +28,8 @@ type database struct {
 	// mutex excludes readers while the file is replaced.
 	mutex sync.RWMutex
 	tree  *pagetree.File
+	// file is that of tree.
+	file *statecopy.LiveFile
 	// generation counts the files that were opened. Revisions of different generations are unrelated.
 	generation uint64
 	// changeCount counts the transactions and the files.
@@ -55,20 +58,32 @@ func (d *database) open() error {
 	path := filepath.Join(d.directory, databaseName)
 	// A directory without the file can hold the checkpoints of format 2.
 	if _, err := d.fs.Stat(path); d.isCorrupt.Load() || errors.Is(err, fs.ErrNotExist) {
-		// No later erasure would reach the salts of a removed file. One that cannot be written must still go.
-		_ = pagetree.Overwrite(d.fs, path)
-		if err := errors.Join(d.fs.RemoveAll(d.directory), d.fs.MkdirAll(d.directory, 0o700)); err != nil {
+		if err := d.remove(); err != nil {
 			return err
 		}
-		d.isCorrupt.Store(false)
 	}
-	tree, err := pagetree.Open(d.fs, path)
+	live := &liveFS{FS: d.fs}
+	tree, err := pagetree.Open(live, path)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.tree = tree
+	d.tree, d.file = tree, live.opened
 	d.generation++
 	d.changeCount++
 	return d.recordCorruption(err)
+}
+
+// remove closes the file, and leaves an empty directory.
+func (d *database) remove() error {
+	_ = d.close() // every transaction is already synced
+	// No later erasure would reach the salts of a removed file. One that cannot be written must still go.
+	for _, name := range []string{databaseName, copyName} {
+		_ = pagetree.Overwrite(d.fs, filepath.Join(d.directory, name))
+	}
+	if err := errors.Join(d.fs.RemoveAll(d.directory), d.fs.MkdirAll(d.directory, 0o700)); err != nil {
+		return err
+	}
+	d.isCorrupt.Store(false)
+	return nil
 }
 
 func (d *database) close() (err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -197,12 +198,13 @@ func (s *fakeSequencer) markErased(sequence, erasureSequence uint64) {
 type node struct {
 	*world
 	*Service
-	store     *blockstore.Store
-	index     *refindex.Index
-	directory string
-	statesFS  vfs.FS
-	indexFS   vfs.FS
-	budget    diskspace.Budget
+	store      *blockstore.Store
+	index      *refindex.Index
+	directory  string
+	statesFS   vfs.FS
+	indexFS    vfs.FS
+	budget     diskspace.Budget
+	fetchState statecopy.Fetcher
 }
 
 func (w *world) startNode() *node {
@@ -227,7 +229,7 @@ func (n *node) start() {
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
-		Space: &n.budget, GetHistory: n.own.history.Load,
+		Space: &n.budget, FetchState: n.fetchState, GetHistory: n.own.history.Load,
 		IsUpgradeFinalized: func() bool { return !n.isUpgrading.Load() },
 		AreBlocksLost:      func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})

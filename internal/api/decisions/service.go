@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -46,6 +47,8 @@ type Options struct {
 	FS      vfs.FS
 	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
+	// FetchState, unless it is nil, spares that rebuild.
+	FetchState statecopy.Fetcher
 	// Space bounds that rebuild on a full disk. It may be nil.
 	Space  *diskspace.Budget
 	Logger *slog.Logger

@@ -68,6 +68,7 @@ type tracker struct {
 	*updater
 	store  *blockstore.Store
 	logger *slog.Logger
+	copier siblingCopier
 	// catchUpTimeout is maxLag, except in tests, whose results must not depend on the machine's speed.
 	catchUpTimeout time.Duration
 
@@ -91,6 +92,7 @@ func newTracker(service *Service, options Options) *tracker {
 		updater: &updater{Service: service, matcher: options.Matcher},
 		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1), catchUpTimeout: maxLag,
 	}
+	t.copier.fetch = options.FetchState
 	t.result.Store(&stepResult{advanced: make(chan struct{}), changed: make(chan struct{})})
 	t.isRebuilding.Store(true)
 	return t
@@ -220,13 +222,16 @@ func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	if err := t.open(ctx); err != nil {
 		return false, err
 	}
+	if err := t.copyIfBehind(ctx); err != nil {
+		return false, err
+	}
 	if !t.replica.IsRecovered() {
 		return false, errRecovering
 	}
 	// A step indexes the whole log, which can wait on an overloaded node while no client follows the decisions.
 	// The node is not ready until the first step has reached the end of the index.
 	isUrgent := isFollowed || t.isRebuilding.Load()
-	if err := t.load(); err != nil || !isUrgent && t.replica.IsOverloaded() {
+	if err := t.load(t.awaitsCopiedHeads); err != nil || !isUrgent && t.replica.IsOverloaded() {
 		return false, err
 	}
 	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isUrgent)

@@ -71,13 +71,16 @@ func (u *updater) open(ctx context.Context) error {
 	return err
 }
 
-// load prepares the first step in an open database. It discards one that describes blocks which the node does not hold.
-func (u *updater) load() error {
+// load prepares the first step in an open database. It discards one that describes blocks which the node does not hold,
+// unless mayArrive reports true.
+func (u *updater) load(mayArrive func() bool) error {
 	if u.isMatching {
 		return nil
 	}
 	if missing, err := u.listMissing(u.current.position); err != nil {
 		return err
+	} else if len(missing) > 0 && mayArrive() {
+		return errRecovering
 	} else if len(missing) > 0 {
 		return u.database.discard("names blocks that the node does not hold")
 	}
@@ -154,6 +157,9 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 	for _, changed := range changedHeads {
 		if u.isFollowed(changed.Creator, next.position.standing) {
 			next.position.heads[changed.Creator] = u.view.Head(changed.Creator)
+			if err := u.keepStoredBranch(next.position, changed.Creator); err != nil {
+				return nil, version, err
+			}
 		}
 	}
 	hasMissedForks := !u.isLoaded && next.forkDigest != u.current.forkDigest

@@ -21,6 +21,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/broadcast"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/diskspace"
@@ -83,6 +84,8 @@ type Options struct {
 	FS        vfs.FS
 	// Directory holds a snapshot of the open proposals, which is rebuilt if it is lost or corrupt.
 	Directory string
+	// FetchState, unless it is nil, spares that rebuild.
+	FetchState statecopy.Fetcher
 	// Space may be nil.
 	Space  *diskspace.Budget
 	Logger *slog.Logger
@@ -208,6 +211,7 @@ func (s *Service) catchUp(ctx context.Context) error {
 
 func (s *Service) followGraph(ctx context.Context) {
 	var cleaner sweeper
+	var copies statecopy.Schedule
 	for pause, watched := idleInterval, s.watched.GetChannel(); ; {
 		select {
 		case <-time.After(pause):
@@ -219,6 +223,7 @@ func (s *Service) followGraph(ctx context.Context) {
 		if s.keyring.getKeys().keyCount == 0 || !s.options.Replica.IsRecovered() {
 			continue
 		}
+		s.logFailure("the inbox searches the blocks itself", s.copyIfBehind(ctx, &copies))
 		start := time.Now()
 		isAtEnd, err := s.scan(ctx)
 		if err == nil {

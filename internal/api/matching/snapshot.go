@@ -114,6 +114,10 @@ func readSnapshot(fileSystem vfs.FS, directory string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return stripChecksum(data)
+}
+
+func stripChecksum(data []byte) ([]byte, error) {
 	size := len(data) - checksum.Size
 	if size < 0 || binary.BigEndian.Uint32(data[size:]) != checksum.Compute(data[:size]) {
 		return nil, errSnapshotCorrupt

@@ -10,7 +10,7 @@ type Traffic struct {
 
 // Counters holds a node's cumulative transport counters.
 type Counters struct {
-	// Cluster is the traffic of the cluster channel.
+	// Cluster is the traffic of the channels Cluster and States.
 	Cluster Traffic
 	// Sibling is the mesh traffic inside the organization.
 	Sibling Traffic
@@ -25,7 +25,7 @@ type Counters struct {
 
 func (t *Transport) selectTraffic(key endpoint) *Traffic {
 	switch {
-	case key.channel == Cluster:
+	case key.channel == Cluster || key.channel == States:
 		return &t.options.Counters.Cluster
 	case key.peer.Member == t.options.Self.Member:
 		return &t.options.Counters.Sibling

@@ -185,6 +185,10 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if err != nil {
 		return err
 	}
+	if h.endpoint.channel == States {
+		h.target, err = h.transport.findStatesTarget(peer)
+		return err
+	}
 	target, ok := h.transport.findTarget(h.endpoint)
 	if !ok {
 		return fmt.Errorf("node %s is not a peer for protocol %q", peer, h.endpoint.channel)

@@ -77,6 +77,8 @@ type Options struct {
 	FS              vfs.FS
 	MeshHandler     network.Handler
 	ClusterHandler  network.Handler
+	// ServeStates, unless it is nil, answers a sibling's DialStates. The connection closes when it returns.
+	ServeStates func(net.Conn)
 	// RefusalHandler, unless it is nil, briefly gets a link of the Cluster channel that a Callback has disowned.
 	RefusalHandler network.Handler
 	// DocumentHandler, unless it is nil, serves the Documents channel, on which
@@ -268,6 +270,10 @@ func (t *Transport) serveLink(l *link) {
 	}
 	if l.channel == Documents {
 		t.serveDocumentLink(l)
+		return
+	}
+	if l.channel == States {
+		t.serveStates(l)
 		return
 	}
 	previous, err := t.registerLink(l)

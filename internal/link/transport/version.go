@@ -11,7 +11,7 @@ import (
 )
 
 // listedChannels are the channels that a node accepts.
-var listedChannels = []Channel{Cluster, Mesh, Documents, Callback, Certificates}
+var listedChannels = []Channel{Cluster, Mesh, Documents, Callback, Certificates, States}
 
 // spokenVersions are in the order of preference.
 var spokenVersions = []protocol.Version{protocol.Current, protocol.Previous}
