@@ -75,7 +75,13 @@ func (t *tracker) copyIfBehind(ctx context.Context) error {
 	if err = receiver.finish(err); err != nil {
 		t.logger.Warn("copying a sibling's decision states failed", "error", err)
 	} else {
-		t.logger.Info("copied a sibling's decision states", "bytes", receiver.byteCount, "duration", time.Since(start).String())
+		t.logger.Info(
+			"copied a sibling's decision states",
+			"bytes",
+			receiver.byteCount,
+			"duration",
+			time.Since(start).String(),
+		)
 		c.generation, c.waitingSince = t.database.generation+1, time.Time{}
 	}
 	return t.open(ctx)

@@ -57,7 +57,11 @@ func (w writerAtFunc) WriteAt(data []byte, offset int64) (int, error) { return w
 
 func openFiles(t *testing.T) (source *LiveFile, copied *os.File, readSource func() []byte) {
 	path := filepath.Join(t.TempDir(), "source")
-	source, copied = &LiveFile{File: testnetwork.Must(vfs.Default.OpenReadWrite(path))}, testnetwork.Must(os.Create(path+".copy"))
+	source, copied = &LiveFile{
+		File: testnetwork.Must(vfs.Default.OpenReadWrite(path)),
+	}, testnetwork.Must(
+		os.Create(path+".copy"),
+	)
 	t.Cleanup(func() { _ = errors.Join(source.Close(), copied.Close()) })
 	return source, copied, func() []byte { return testnetwork.Must(os.ReadFile(path)) }
 }
@@ -99,7 +103,13 @@ func TestOverwrittenPageIsRepeatedBeforeTheEndOfALongCopy(t *testing.T) {
 		}
 		return len(data), nil
 	}))
-	if expected := []int64{0, maxWriteBytes, pageBytes, 2 * maxWriteBytes}; err != nil || !slices.Equal(offsets[:4], expected) {
+	if expected := []int64{
+		0,
+		maxWriteBytes,
+		pageBytes,
+		2 * maxWriteBytes,
+	}; err != nil ||
+		!slices.Equal(offsets[:4], expected) {
 		t.Errorf("the writes have the offsets %v with the error %v, expected them to start with %v", offsets, err, expected)
 	}
 }

@@ -45,6 +45,11 @@ func TestRangesThatStartBelowTheFloorShareRequests(t *testing.T) {
 	verified := testnetwork.Must(pack.Verify(data, network.Roster, network.Roster.Verifier(), store.Committed()))
 	group := testnetwork.Must(verified.Close(store.Committed()))
 	if getCount = shared.Objects.CountGets() - getCount; len(group) != memberCount-1 || getCount > 5 {
-		t.Errorf("the pack has %d new ranges after %d requests, expected %d after at most 5", len(group), getCount, memberCount-1)
+		t.Errorf(
+			"the pack has %d new ranges after %d requests, expected %d after at most 5",
+			len(group),
+			getCount,
+			memberCount-1,
+		)
 	}
 }

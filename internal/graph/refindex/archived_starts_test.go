@@ -25,7 +25,11 @@ func TestArchivedStartsAreFewAndPrecedeEveryPossibleVerdict(t *testing.T) {
 		store(proposer.Extend(2, party.Head()))
 		store(withholder.Extend(2))
 		firstVerdicts[proposer.Head()], firstVerdicts[withholder.Head()] = party.Head().Sequence+1, 1
-		searches = append(searches, Search{proposer.Head(), party.Head().Creator}, Search{withholder.Head(), party.Head().Creator})
+		searches = append(
+			searches,
+			Search{proposer.Head(), party.Head().Creator},
+			Search{withholder.Head(), party.Head().Creator},
+		)
 		shared.AddSegment(node.store)
 	}
 	shared.RaiseFloor(node.store, 1000)

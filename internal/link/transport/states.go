@@ -44,7 +44,10 @@ func (t *Transport) findStatesTarget(sibling network.Peer) (Target, error) {
 	if err != nil {
 		return Target{}, err
 	}
-	return Target{Peer: sibling, CallbackAddress: cmp.Or(clusterLink.target.Address, clusterLink.target.CallbackAddress)}, nil
+	return Target{
+		Peer:            sibling,
+		CallbackAddress: cmp.Or(clusterLink.target.Address, clusterLink.target.CallbackAddress),
+	}, nil
 }
 
 // statesConnection is a link of the channel States.
