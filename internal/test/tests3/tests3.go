@@ -3,7 +3,9 @@ package tests3
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -111,4 +113,39 @@ func createBucket(t testing.TB, endpoint string) (err error) {
 		_, err = client.PutObject(t.Context(), input)
 	}
 	return err
+}
+
+// AddBucket returns the URL of another bucket on the server of a URL of Start.
+func AddBucket(t testing.TB, url, name string) string {
+	t.Helper()
+	endpoint := strings.TrimSuffix(url, "/"+bucket)
+	if _, err := newClient(endpoint).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name}); err != nil {
+		t.Fatal(err)
+	}
+	return endpoint + "/" + name
+}
+
+// VisitVersions passes every version that the bucket at a URL of Start has kept to visit.
+func VisitVersions(t testing.TB, url string, visit func(name string, data []byte)) {
+	t.Helper()
+	client := newClient(strings.TrimSuffix(url, "/"+bucket))
+	pages := s3.NewListObjectVersionsPaginator(client, &s3.ListObjectVersionsInput{Bucket: new(bucket)})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, version := range page.Versions {
+			input := &s3.GetObjectInput{Bucket: new(bucket), Key: version.Key, VersionId: version.VersionId}
+			object, err := client.GetObject(t.Context(), input)
+			if err != nil {
+				t.Fatal(err)
+			}
+			data, err := io.ReadAll(object.Body)
+			if err = errors.Join(err, object.Body.Close()); err != nil {
+				t.Fatal(err)
+			}
+			visit(*version.Key, data)
+		}
+	}
 }
