@@ -89,6 +89,10 @@ func (c *verdictCall) addTradeMark(ctx context.Context) error {
 	if settlesTrade(c.Verdict) {
 		bindings, err := c.ReadTradeBindings(ctx, trade, true) // selectKeys has passed a barrier.
 		if err == nil {
+			// The proposal's own binding has no approval yet.
+			bindings = slices.DeleteFunc(bindings, func(binding TradeBinding) bool {
+				return binding.Proposal != nil && binding.Proposal.ID == c.proposal.ID
+			})
 			mark, err = c.SelectTradeMark(ctx, trade, c.proposal.Trade.Reference, bindings)
 		}
 		if err != nil {
