@@ -130,6 +130,7 @@ func (i *instance) startAPI() (err error) {
 		Calls:         n.calls,
 
 		FetchState:            i.newStateFetcher(),
+		HasContinuousBackup:   i.backup != nil,
 		ReadBackupIndex:       i.readBackupIndex,
 		CheckMeshCertificate:  i.checkMeshCertificate,
 		InboxRotationInterval: n.config.Inbox.RotationInterval.Duration,

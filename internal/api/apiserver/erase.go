@@ -69,6 +69,9 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		_ = s.logOutcome(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
 		return nil, err
 	}
+	if err := s.waitForErasureCopy(ctx); err != nil {
+		return nil, err
+	}
 	response := &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}
 	if erasedCount < len(ids) {
 		if response.LostIds, err = s.listUnrecordedErasures(ctx, ids); err != nil {

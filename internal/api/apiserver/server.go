@@ -117,6 +117,8 @@ type Options struct {
 	FetchState statecopy.Fetcher
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
+	// HasContinuousBackup makes an erasure wait until it outlasts the loss of all three disks.
+	HasContinuousBackup bool
 	// ReadBackupIndex returns the argument of Sequencer.RecoverFromSurvivor. It may be nil.
 	ReadBackupIndex func(context.Context) uint64
 	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.

@@ -104,6 +104,32 @@ func TestContinuousBackupOutlastsTheLossOfAllDisks(t *testing.T) {
 	requireLaceFails(t, "another archive.key_file", "config", "check", "--config", o.Nodes[0].Config)
 }
 
+func TestRestoreFromTheContinuousBackupUndoesNoAcknowledgedErasure(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o, peer := organizations[0], organizations[1]
+	o.setArchive(config.Archive{Directory: t.TempDir(), KeyFile: generateArchiveKey(t)})
+	startAll(organizations...)
+	id := o.appendRecord().String()
+	o.waitForBackup()
+	peer.killNodes(0, 1, 2)
+	erased := make(chan error)
+	go func() {
+		_, err := o.api.Erase(newContext(t), &lacev1.EraseRequest{Ids: []string{id}})
+		for _, process := range o.processes {
+			process.Signal(os.Kill)
+		}
+		erased <- err
+	}()
+	peer.startNodes(0, 1, 2)
+	requireNoError(t, <-erased)
+	o.restoreFromArchive()
+	content, err := o.api.GetContent(newContext(t), &lacev1.GetContentRequest{Id: id})
+	if content.GetState() != lacev1.ContentState_CONTENT_STATE_ERASED {
+		t.Errorf("the erased record reads as %v with error %v", content, err)
+	}
+}
+
 func TestRecoverRefusesASurvivorThatIsOlderThanTheContinuousBackup(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 2)

@@ -71,6 +71,7 @@ type steadyRecord struct {
 	request                 *lacev1.AppendRequest
 	id                      string
 	acknowledgedAt          time.Time
+	erasureTime             time.Duration
 	isErasureSent, isErased bool
 }
 
@@ -92,8 +93,9 @@ func (o *organization) appendSteadily(ctx context.Context) (records []*steadyRec
 			records = append(records, record)
 			mutex.Unlock()
 			if index%10 == 0 && ctxtime.Sleep(ctx, 4*time.Second) {
+				sentAt := time.Now()
 				_, err = o.api.Erase(ctx, &lacev1.EraseRequest{Ids: []string{record.id}})
-				record.isErasureSent, record.isErased = true, err == nil
+				record.isErasureSent, record.isErased, record.erasureTime = true, err == nil, time.Since(sentAt)
 			}
 		})
 	}
@@ -179,14 +181,14 @@ func TestDisasterTakesOnlyTheLastSeconds(t *testing.T) {
 	o.killNodes(0, 1, 2)
 	o.timeRestore()
 
-	lostCount, erasedCount, lostTime := 0, 0, time.Duration(0)
+	lostCount, lostTime, erasureTimes := 0, time.Duration(0), []time.Duration(nil)
 	for _, record := range records {
 		content, _ := o.api.GetContent(newContext(t), &lacev1.GetContentRequest{Id: record.id})
 		switch isErased := content.GetState() == lacev1.ContentState_CONTENT_STATE_ERASED; {
 		case record.isErased && !isErased:
 			t.Errorf("the erased block %s has the state %v", record.id, content.GetState())
 		case record.isErasureSent && isErased:
-			erasedCount++
+			erasureTimes = append(erasureTimes, record.erasureTime)
 		case !bytes.Equal(content.GetPayload(), record.request.GetPayload()):
 			lostCount, lostTime = lostCount+1, max(lostTime, lostAt.Sub(record.acknowledgedAt))
 		default:
@@ -198,10 +200,12 @@ func TestDisasterTakesOnlyTheLastSeconds(t *testing.T) {
 	t.Logf(
 		"of %d records, %d stay erased and %d are lost, from the last %.1f s",
 		len(records),
-		erasedCount,
+		len(erasureTimes),
 		lostCount,
 		lostTime.Seconds(),
 	)
+	slices.Sort(erasureTimes)
+	t.Logf("the median erasure takes %v", erasureTimes[len(erasureTimes)/2])
 	if lostTime > 5*time.Second {
 		t.Error("expected at most 5 s")
 	}
