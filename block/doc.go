@@ -52,4 +52,6 @@ const (
 	verdictDomain    = "lace/1/verdict\x00"
 	erasureKeyDomain = "lace/1/erasure-key\x00"
 	erasureDomain    = "lace/1/erasure\x00"
+	minuteDomain     = "lace/1/minute\x00"
+	minuteByteDomain = "lace/1/minute-byte\x00"
 )

@@ -85,6 +85,9 @@ func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) 
 
 // VerifyAuditRequired is VerifyAudit that also notes each record of the period which lacks a required part.
 func VerifyAuditRequired(directory fs.FS, trusted *roster.Roster, required Requirement) (*AuditReport, error) {
+	if required.Date != nil {
+		return nil, errNoDate
+	}
 	data, err := fs.ReadFile(directory, ManifestName)
 	if err != nil {
 		return nil, err

@@ -34,10 +34,10 @@ func (r *DecisionReport) HasRevokedCommitSigner() bool {
 	})
 }
 
-// selectCodes always selects NoteWithheld.
+// selectCodes always selects the notes of a Requirement.
 func selectCodes(notes []Note, isSelected map[NoteCode]bool) (codes []NoteCode) {
 	for _, note := range notes {
-		if isSelected[note.Code] || note.Code == NoteWithheld {
+		if isSelected[note.Code] || note.Code == NoteWithheld || note.Code == NoteUndated {
 			codes = append(codes, note.Code)
 		}
 	}

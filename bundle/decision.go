@@ -54,7 +54,7 @@ func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, 
 func (e *evidence) listTaggedBlocks() []*attestedBlock {
 	var tagged []*attestedBlock
 	for _, id := range slices.SortedFunc(maps.Keys(e.blocks), block.ID.Compare) {
-		if len(e.blocks[id].header.Tags) > 0 {
+		if len(e.blocks[id].header.Tags) > 0 && !e.blocks[id].isStamp {
 			tagged = append(tagged, e.blocks[id])
 		}
 	}

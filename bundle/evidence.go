@@ -30,6 +30,9 @@ type attestedBlock struct {
 	// proposal is set if disclosure, or the copy in another block's envelope, opens the terms.
 	proposal                            *decision.Proposal
 	isErased, isLost, isErasureUnproved bool
+	// minute is set with isStamp.
+	minute  block.Minute
+	isStamp bool
 }
 
 type position struct {
@@ -102,7 +105,8 @@ func (e *evidence) addAttestation(attestation *block.Attestation) error {
 	for i := range headers {
 		header := &headers[i]
 		id := block.ID{Creator: header.Creator, Sequence: header.Sequence, Hash: hashed.Hashes[i]}
-		e.blocks[id] = &attestedBlock{id: id, header: header}
+		minute, isStamp := block.ParseStamp(header.Tags)
+		e.blocks[id] = &attestedBlock{id: id, header: header, minute: minute, isStamp: isStamp}
 		for _, tag := range header.Tags {
 			key := creatorTag{id.Creator, tag}
 			e.tagSequences[key] = max(e.tagSequences[key], id.Sequence)

@@ -54,7 +54,7 @@ func (n chainNotes) checkBlock(e *evidence, entry *IntervalBlock) {
 	if entry.Proposal != nil || attested.hasRandomTag() {
 		unreadableCount--
 	}
-	n.addIf(unreadableCount > 0, NoteUnreadableTag, entry.ID)
+	n.addIf(unreadableCount > 0 && !attested.isStamp, NoteUnreadableTag, entry.ID)
 	if entry.Proposal != nil {
 		n.checkVerdictTime(attested, e.blocks[*entry.Proposal], entry.Verdict)
 		n.addIf(n.isAnswered[*entry.Proposal], NoteRepeatedVerdict, entry.ID)

@@ -43,6 +43,7 @@ const (
 	NotePayloadUnopened  NoteCode = "payload_unopened"
 	NoteRepeatedVerdict  NoteCode = "repeated_verdict"
 	NoteTermsUnopened    NoteCode = "terms_unopened"
+	NoteUndated          NoteCode = "undated"
 	NoteUnreadableTag    NoteCode = "unreadable_tag"
 	NoteWithheld         NoteCode = "withheld"
 )
@@ -67,6 +68,7 @@ var noteDescriptions = map[NoteCode]string{
 	NotePayloadUnopened:  "payload not opened",
 	NoteRepeatedVerdict:  "a further verdict of one member on one proposal",
 	NoteTermsUnopened:    "terms not opened, so the verdicts are unreadable",
+	NoteUndated:          "UNDATED: too few of the trusted notaries have stamped it before the time",
 	NoteUnreadableTag:    "unreadable tag, which may be a verdict or an erasure",
 	NoteWithheld:         "WITHHELD: a required part is neither opened nor proved to be erased or of another kind",
 }

@@ -14,6 +14,8 @@ type Report struct {
 	Decision     *DecisionReport     `json:"decision,omitempty"`
 	Interval     *IntervalReport     `json:"interval,omitempty"`
 	Equivocation *EquivocationReport `json:"equivocation,omitempty"`
+	// Stamps has each notary's first stamp of the decision's block, or of the interval's last, sorted by notary.
+	Stamps []Stamp `json:"stamps,omitempty"`
 	// Notes name what is missing, unopened, late or out of order.
 	Notes []Note `json:"notes,omitempty"`
 }
@@ -79,7 +81,7 @@ type DecisionReport struct {
 	Block
 	// Answers is sorted by creator and sequence. If the terms are opened, it
 	// holds each member's earliest verdict in the bundle. Otherwise it holds
-	// every block that has a tag and references the decision, without a verdict.
+	// every block other than a stamp that has a tag and references the decision, without a verdict.
 	Answers []Answer `json:"answers"`
 	// The remaining fields need the terms. State is the decision.State that Answers give.
 	State string         `json:"state,omitempty"`

@@ -16,6 +16,8 @@ type Requirement struct {
 	Parts []block.Part
 	// Kind, unless it is empty, exempts the records whose opened metadata has another.
 	Kind string
+	// Date may be nil.
+	Date *DateRequirement
 }
 
 // isWithheld counts a loss or an unproved erasure, since those are only the exporter's statements.

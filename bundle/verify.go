@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,18 +17,23 @@ func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
 	return b.VerifyRequired(trusted, Requirement{})
 }
 
-// VerifyRequired is Verify that also notes each record which lacks a required part.
+// VerifyRequired is Verify that also notes each record which lacks a required part or date.
 func (b *Bundle) VerifyRequired(trusted *roster.Roster, required Requirement) (*Report, error) {
 	if b.Equivocation != nil && len(required.Parts) > 0 {
 		return nil, errNoRecords
+	}
+	if b.Equivocation != nil && required.Date != nil {
+		return nil, errNoDate
 	}
 	report, verified, err := b.verifyClaim(trusted)
 	if err != nil {
 		return nil, err
 	}
+	if b.Equivocation != nil {
+		return report, nil
+	}
 	if decided := report.Decision; decided != nil &&
 		required.isWithheld(&decided.Block, verified.blocks[decided.ID].header) {
-		// Its code sorts last.
 		report.Notes = append(report.Notes, Note{Code: NoteWithheld, Count: 1, Blocks: []block.ID{decided.ID}})
 	}
 	if report.Interval != nil {
@@ -37,6 +43,18 @@ func (b *Bundle) VerifyRequired(trusted *roster.Roster, required Requirement) (*
 		}
 		report.Notes = notes.listByCode()
 	}
+	target := b.Decision
+	if target == nil {
+		target = &b.Interval.LastBlock
+	}
+	if report.Stamps = verified.reportStamps(*target); required.Date != nil {
+		if isDated, err := verified.isDated(report.Stamps, required.Date); err != nil {
+			return nil, err
+		} else if !isDated {
+			report.Notes = append(report.Notes, Note{Code: NoteUndated, Count: 1, Blocks: []block.ID{*target}})
+		}
+	}
+	slices.SortFunc(report.Notes, func(a, b Note) int { return cmp.Compare(a.Code, b.Code) })
 	return report, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
@@ -41,6 +43,9 @@ func receiveBundle(
 		}
 		if err != nil {
 			return nil, err
+		}
+		if request.GetDated() && !response.GetDated() {
+			return nil, connect.NewError(connect.CodeUnavailable, "the node runs the previous release, which ignores dated")
 		}
 		chunks = append(chunks, response.GetChunk())
 	}

@@ -23,7 +23,7 @@ convergence of connected honest organizations within 10 s.
 
 | Area | Entries |
 |---|---|
-| Format and cryptography | [block-encoding](block-encoding.md), [design-commitments](design-commitments.md), [commitment-review](commitment-review.md), [design-signed-ranges](design-signed-ranges.md), [design-signature-rule](design-signature-rule.md), [signature-rule](signature-rule.md), [signature-tables](signature-tables.md), [private-decisions](private-decisions.md), [decision-review](decision-review.md), [stored-decisions](stored-decisions.md), [decision-load](decision-load.md), [decision-cursors](decision-cursors.md), [inbox](inbox.md), [disclosure-marks](disclosure-marks.md), [proof-notes](proof-notes.md) |
+| Format and cryptography | [block-encoding](block-encoding.md), [design-commitments](design-commitments.md), [commitment-review](commitment-review.md), [design-signed-ranges](design-signed-ranges.md), [design-signature-rule](design-signature-rule.md), [signature-rule](signature-rule.md), [signature-tables](signature-tables.md), [private-decisions](private-decisions.md), [decision-review](decision-review.md), [stored-decisions](stored-decisions.md), [decision-load](decision-load.md), [decision-cursors](decision-cursors.md), [inbox](inbox.md), [notaries](notaries.md), [disclosure-marks](disclosure-marks.md), [proof-notes](proof-notes.md) |
 | Membership and dishonest members | [design-roster](design-roster.md), [governor-changes](governor-changes.md), [converging-roster](converging-roster.md), [ordered-governor-changes](ordered-governor-changes.md), [peer-selection](peer-selection.md), [outbound-only-members](outbound-only-members.md), [design-equivocation](design-equivocation.md), [implied-forks](implied-forks.md), [storage-quotas](storage-quotas.md), [allowances](allowances.md) |
 | The own chain | [design-own-chain](design-own-chain.md), [design-content-storage](design-content-storage.md), [own-chain-log](own-chain-log.md), [own-chain-damage](own-chain-damage.md), [erasure-and-backups](erasure-and-backups.md), [backup-command](backup-command.md), [continuous-backup](continuous-backup.md), [applied-state](applied-state.md), [design-raft-recovery](design-raft-recovery.md), [own-chain-confirmation](own-chain-confirmation.md), [fencing-and-pairing](fencing-and-pairing.md), [cluster-id](cluster-id.md), [two-sites](two-sites.md), [recovery-model](recovery-model.md), [append-hot-path](append-hot-path.md), [append-rounds](append-rounds.md), [append-cost](append-cost.md), [append-path](append-path.md), [append-costs](append-costs.md), [tentative-entries](tentative-entries.md), [key-runs](key-runs.md), [large-records](large-records.md), [power-loss-restart](power-loss-restart.md), [second-holder](second-holder.md), [node-lifecycle](node-lifecycle.md), [rolling-upgrades](rolling-upgrades.md), [leader-failover](leader-failover.md) |
 | Live traffic | [design-dissemination](design-dissemination.md), [design-link-layout](design-link-layout.md), [design-causal-groups](design-causal-groups.md), [design-tip-selection](design-tip-selection.md), [organization-entry](organization-entry.md), [organization-tick](organization-tick.md), [relay-trade-offs](relay-trade-offs.md), [transport](transport.md), [half-broken-paths](half-broken-paths.md), [regions-and-loss](regions-and-loss.md), [regional-peers](regional-peers.md), [hedged-subscriptions](hedged-subscriptions.md), [one-core-machines](one-core-machines.md), [slow-nodes](slow-nodes.md), [stalling-nodes](stalling-nodes.md), [roofline](roofline.md), [time-on-495-machines](time-on-495-machines.md), [lean-path](lean-path.md), [one-thread](one-thread.md), [speed](speed.md), [lean-on-495-machines](lean-on-495-machines.md), [runtime-levers](runtime-levers.md), [slow-nodes-on-495-machines](slow-nodes-on-495-machines.md), [small networks](small-networks.md) |

@@ -212,6 +212,14 @@ groups:
           summary: "An inbox key should have been replaced or erased {{ $value | humanizeDuration }} ago, says {{ $labels.instance }}."
           action: The leader's log names the cause. Check that it can append, and that all three nodes have the same inbox.rotation_interval and time.
 
+      - alert: LaceStampsAreLate
+        expr: lace_stamp_delay_seconds > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "This notary's stamps are {{ $value | humanizeDuration }} late, says {{ $labels.instance }}."
+          action: Run lace status, which names the cause. Give all three nodes notary.enabled and the right time. Until then, other members' records get later dates.
+
       - alert: LaceSiteAway
         expr: lace_site_away == 1 or lace_site_mismatch == 1
         for: 1m

@@ -109,6 +109,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="LaceInboxKeyOverdue",instance="a"}', value: 1 }
 
+  - name: stamps that stop raise an alert, and an election does not
+    interval: 1m
+    input_series:
+      - { series: 'lace_stamp_delay_seconds{job="lace",instance="a"}', values: 0+60x5 }
+      - { series: 'lace_stamp_delay_seconds{job="lace",instance="b"}', values: 0 0 0 40 0 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="LaceStampsAreLate",instance="a"}', value: 1 }
+
   - name: a site that stays away raises an alert, and a restart does not
     interval: 1m
     input_series:

@@ -15,6 +15,8 @@ from bundle import verify_bundle
 from codec import InvalidError
 from notes import Requirement
 from records import PART_NAMES
+from stamps import DateRequirement
+from typed_time import parse_typed_time
 
 EXIT_INVALID, EXIT_UNPROVED = 1, 3
 
@@ -30,11 +32,19 @@ def main() -> int:
         "--require", help="parts that every record must open unless it is erased, such as terms,payload"
     )
     parser.add_argument("--kind", help="exempt the records that are shown to be of another kind from --require")
+    parser.add_argument("--before", type=parse_typed_time, help="date or time before which the block must have existed")
+    parser.add_argument("--notaries", help="the members whose clocks you trust for --before, separated by commas")
+    parser.add_argument("--required-notaries", type=int, default=0, help="how many must agree (default: a majority)")
     arguments = parser.parse_args()
     parts = () if arguments.require is None else tuple(name.strip().lower() for name in arguments.require.split(","))
     if not set(parts) <= set(PART_NAMES) or arguments.kind == "" or (arguments.kind and not parts):
         parser.error(f"--require takes any of {', '.join(PART_NAMES)}, and --kind needs it and a value")
-    required = Requirement(parts, arguments.kind)
+    date = None
+    if arguments.before is not None and arguments.notaries:
+        date = DateRequirement(arguments.before, tuple(arguments.notaries.split(",")), arguments.required_notaries)
+    elif arguments.before is not None or arguments.notaries is not None or arguments.required_notaries:
+        parser.error("--before and --notaries need each other, and --required-notaries needs both")
+    required = Requirement(parts, arguments.kind, date)
     exit_status = 0
     for path in arguments.bundles:
         try:

@@ -40,6 +40,7 @@ def verify_audit(
     genesis_file: bytes, directory: Path, supplied: Sequence[bytes] = (), required: Requirement = NO_REQUIREMENT
 ) -> Report:
     """Return what the directory proves, or raise InvalidError."""
+    require(not required.date, "only the bundle of a decision or an interval can prove a date")
     manifest = parse_object(parse_json(read_file(directory / "audit.json")), "format from before bundle_count")
     require(manifest["format"] == "lace-audit/1", f"manifest has the format {manifest['format']!r}")
     start, end = parse_time(manifest["from"]), parse_time(manifest["before"])

@@ -33,6 +33,7 @@ from records import (
     read_metadata,
 )
 from roster import Roster, read_update
+from stamps import find_covers, list_stamps, parse_stamp
 
 STATUSES = ("disclosed", "empty", "erased", "lost", "withheld")
 
@@ -227,7 +228,7 @@ class AttestedBlocks:
         inbox_tags = (KEY_MARKER, self.metadata_digests.get(block.id))
         other_tag_count = sum(tag not in self.erasure_tags and tag not in inbox_tags for tag in block.tags)
         readable_count = int("verdict" in entry or self.has_random_tag(block))
-        notes.add_codes(block.id, unreadable_tag=other_tag_count > readable_count)
+        notes.add_codes(block.id, unreadable_tag=other_tag_count > readable_count and not parse_stamp(block))
         if proposal_id := entry.get("proposal"):
             self.check_verdict_time(block.id, self.proposals[parse_block_id(proposal_id)], entry["verdict"], notes)
             notes.add_codes(block.id, repeated_verdict=proposal_id in notes.answered_proposals)
@@ -253,9 +254,10 @@ class AttestedBlocks:
         proposal = self.proposals.get(decision.id)
         if proposal is None:
             referencing = [block for _, block in sorted(self.blocks.items()) if decision.id in block.references]
-            for block in referencing:
-                notes.add_codes(block.id, unreadable_tag=block.tags)
-            return report | {"answers": [self.describe_block(block) for block in referencing if block.tags]}
+            tagged = [block for block in referencing if block.tags and not parse_stamp(block)]
+            for block in tagged:
+                notes.add_codes(block.id, unreadable_tag=True)
+            return report | {"answers": [self.describe_block(block) for block in tagged]}
         if (envelope := self.envelopes.get(decision.id)) and envelope.verdict == VERDICTS["supersede"]:
             report["supersedes"] = str(envelope.subject)
         answers = self.find_answers(proposal, notes)
@@ -275,6 +277,20 @@ class AttestedBlocks:
                 report["commit"] = self.describe_commit(block_id, rule, answers)
         self.check_answers(proposal, report, notes)
         return report
+
+    def describe_stamps(self, target: BlockID, notes: Notes) -> Report:
+        covers = find_covers(list_stamps(self.roster, self.blocks), self.blocks, target)
+        if date := notes.required.date:
+            notes.add_codes(target, undated=not date.is_met(self.roster, covers))
+        stamps = [
+            {
+                "id": str(stamp.id),
+                "creator_name": self.roster.get_member(stamp.id.creator).description.name,
+                "before": format_time(stamp.get_end()),
+            }
+            for stamp in covers
+        ]
+        return {"stamps": stamps} if stamps else {}
 
     def describe_interval(self, value: object) -> Report:
         fields = parse_object(value, "first_sequence last_block")
@@ -316,8 +332,12 @@ def verify_bundle(
     notes = Notes(required)
     report, attested = verify_claim(genesis_file, bundle_file, supplied, notes)
     require("equivocation" not in report or not required.parts, "a proof of equivocation has no parts to require")
+    require("equivocation" not in report or not required.date, "a proof of equivocation has no date")
     for entry in report.get("interval", {}).get("blocks", []):
         attested.check_interval_block(entry, notes)
+    if "equivocation" not in report:
+        target = report.get("decision") or report["interval"]["blocks"][-1]
+        report |= attested.describe_stamps(parse_block_id(target["id"]), notes)
     return report | notes.describe_notes()
 
 

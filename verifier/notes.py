@@ -4,16 +4,18 @@ from collections import Counter, defaultdict
 from typing import Any, NamedTuple
 
 from codec import BlockID
+from stamps import DateRequirement
 
 Report = dict[str, Any]
 MAX_NOTE_BLOCKS = 1000
 
 
 class Requirement(NamedTuple):
-    """The parts that every record must open, unless its metadata shows another kind than a given one."""
+    """The parts that every record must open, unless its metadata shows another kind than a given one, and a date."""
 
     parts: tuple[str, ...] = ()
     kind: str | None = None
+    date: DateRequirement | None = None
 
     def is_withheld(self, block: Report, has_key_tags: bool) -> bool:
         kind = block.get("metadata", {}).get("kind")

@@ -11,8 +11,9 @@ import records
 from audit import verify_audit
 from blocks import Range, find_conflict, read_range, read_verified_attestation
 from bundle import verify_bundle
-from codec import InvalidError, Reader, decode_whole
+from codec import InvalidError, Reader, decode_whole, require
 from roster import Roster
+from stamps import parse_minute_tag
 
 VECTOR_DIRECTORY = Path(__file__).parent.parent / "testdata" / "vectors"
 GENESIS_FILE = (VECTOR_DIRECTORY / "genesis.json").read_bytes()
@@ -105,6 +106,14 @@ class VectorTest(unittest.TestCase):
 
         self.check_vectors("updates", compute_fields)
 
+    def test_minutes(self) -> None:
+        def compute_fields(vector: Vector) -> Vector:
+            minute = parse_minute_tag(bytes.fromhex(vector["tag"]))
+            require(minute is not None, "the tag is of no minute")
+            return {"minute": minute}
+
+        self.check_vectors("minutes", compute_fields)
+
     def test_audits(self) -> None:
         self.check_vectors(
             "audits", lambda vector: {"report": verify_audit(GENESIS_FILE, VECTOR_DIRECTORY / vector["directory"])}
@@ -116,3 +125,4 @@ class VectorTest(unittest.TestCase):
 
         self.check_vectors("bundles", compute_fields)
         self.check_vectors("notes", compute_fields)
+        self.check_vectors("dates", compute_fields)

@@ -67,11 +67,14 @@ func verifyMutants(t *testing.T, mutate mutator) []outcome {
 	requireNoError(t, err)
 	members, err := roster.New(genesis)
 	requireNoError(t, err)
-	var vectors []struct {
+	type vector struct {
 		File  string
 		Valid bool
 	}
+	var vectors []vector
 	requireNoError(t, json.Unmarshal(readFile(t, vectorDirectory, "bundles.json"), &vectors))
+
+	vectors = append(vectors, vector{"dates/two-notaries.json", true})
 
 	var outcomes []outcome
 	for _, vector := range vectors {

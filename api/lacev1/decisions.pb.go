@@ -2039,8 +2039,13 @@ type ExportRequest struct {
 	PeriodBefore *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=period_before,json=periodBefore,proto3" json:"period_before,omitempty"`
 	// For an interval: the records of this kind also open kind_parts. A node of the previous release ignores both, and so
 	// opens less.
-	Kind          string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
-	KindParts     *Parts `protobuf:"bytes,11,opt,name=kind_parts,json=kindParts,proto3" json:"kind_parts,omitempty"`
+	Kind      string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
+	KindParts *Parts `protobuf:"bytes,11,opt,name=kind_parts,json=kindParts,proto3" json:"kind_parts,omitempty"`
+	// Adds the stamps that prove a date of the proposal's block, or of the interval's last. For a new block the node waits
+	// up to 5 s. Without any stamp the call is failed_precondition.
+	Dated bool `protobuf:"varint,12,opt,name=dated,proto3" json:"dated,omitempty"`
+	// The members whose stamps to add. Empty selects all that have stamped the block at about the same time.
+	Notaries      []string `protobuf:"bytes,13,rep,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,11 +2157,27 @@ func (x *ExportRequest) GetKindParts() *Parts {
 	return nil
 }
 
+func (x *ExportRequest) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
+}
+
+func (x *ExportRequest) GetNotaries() []string {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the bundle file, at most 64 KiB. If the stream ends without an error, its
 	// chunks in order are the input of "lace verify".
-	Chunk         []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Chunk []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Confirms ExportRequest.dated, which a node of the previous release ignores.
+	Dated         bool `protobuf:"varint,2,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2196,6 +2217,13 @@ func (x *ExportResponse) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *ExportResponse) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 var File_lacev1_decisions_proto protoreflect.FileDescriptor
@@ -2353,7 +2381,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\vterms_state\x18\x06 \x01(\x0e2\x15.lace.v1.ContentStateR\n" +
 	"termsState\x12\x14\n" +
 	"\x05terms\x18\a \x01(\fR\x05terms\x12)\n" +
-	"\x05trade\x18\b \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xe9\x03\n" +
+	"\x05trade\x18\b \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\x9b\x04\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -2368,9 +2396,12 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x04kind\x18\n" +
 	" \x01(\tR\x04kind\x12-\n" +
 	"\n" +
-	"kind_parts\x18\v \x01(\v2\x0e.lace.v1.PartsR\tkindParts\"&\n" +
+	"kind_parts\x18\v \x01(\v2\x0e.lace.v1.PartsR\tkindParts\x12\x14\n" +
+	"\x05dated\x18\f \x01(\bR\x05dated\x12\x1a\n" +
+	"\bnotaries\x18\r \x03(\tR\bnotaries\"<\n" +
 	"\x0eExportResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x14\n" +
+	"\x05dated\x18\x02 \x01(\bR\x05dated*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPROVE\x10\x01\x12\x12\n" +

@@ -115,7 +115,9 @@ type GetStatusResponse struct {
 	// The calls that have ended recently, except streams. StreamAppend counts each batch.
 	Calls []*Timing `protobuf:"bytes,61,rep,name=calls,proto3" json:"calls,omitempty"`
 	// What is slow at any of the three nodes. Causes precede the stages that they delay.
-	Slowdowns     []*Slowdown `protobuf:"bytes,62,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
+	Slowdowns []*Slowdown `protobuf:"bytes,62,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
+	// For how long a stamp has been due, or the node's clock is behind the stamps. Unset without notary.enabled.
+	StampDelay    *durationpb.Duration `protobuf:"bytes,70,opt,name=stamp_delay,json=stampDelay,proto3" json:"stamp_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *GetStatusResponse) GetCalls() []*Timing {
 func (x *GetStatusResponse) GetSlowdowns() []*Slowdown {
 	if x != nil {
 		return x.Slowdowns
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetStampDelay() *durationpb.Duration {
+	if x != nil {
+		return x.StampDelay
 	}
 	return nil
 }
@@ -1591,7 +1600,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xcc\f\n" +
+	"\x10GetStatusRequest\"\x88\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1633,7 +1642,9 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"backup_age\x182 \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\x12'\n" +
 	"\x06stages\x18< \x03(\v2\x0f.lace.v1.TimingR\x06stages\x12%\n" +
 	"\x05calls\x18= \x03(\v2\x0f.lace.v1.TimingR\x05calls\x12/\n" +
-	"\tslowdowns\x18> \x03(\v2\x11.lace.v1.SlowdownR\tslowdowns\x1a;\n" +
+	"\tslowdowns\x18> \x03(\v2\x11.lace.v1.SlowdownR\tslowdowns\x12:\n" +
+	"\vstamp_delay\x18F \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"stampDelay\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -1801,22 +1812,23 @@ var file_lacev1_status_proto_depIdxs = []int32{
 	2,  // 11: lace.v1.GetStatusResponse.stages:type_name -> lace.v1.Timing
 	2,  // 12: lace.v1.GetStatusResponse.calls:type_name -> lace.v1.Timing
 	3,  // 13: lace.v1.GetStatusResponse.slowdowns:type_name -> lace.v1.Slowdown
-	20, // 14: lace.v1.Timing.median:type_name -> google.protobuf.Duration
-	20, // 15: lace.v1.Timing.p99:type_name -> google.protobuf.Duration
-	20, // 16: lace.v1.Timing.longest_wait:type_name -> google.protobuf.Duration
-	20, // 17: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	20, // 18: lace.v1.LinkStatus.current_round_trip:type_name -> google.protobuf.Duration
-	20, // 19: lace.v1.LinkStatus.usual_round_trip:type_name -> google.protobuf.Duration
-	19, // 20: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
-	19, // 21: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
-	8,  // 22: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
-	13, // 23: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	16, // 24: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 14: lace.v1.GetStatusResponse.stamp_delay:type_name -> google.protobuf.Duration
+	20, // 15: lace.v1.Timing.median:type_name -> google.protobuf.Duration
+	20, // 16: lace.v1.Timing.p99:type_name -> google.protobuf.Duration
+	20, // 17: lace.v1.Timing.longest_wait:type_name -> google.protobuf.Duration
+	20, // 18: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	20, // 19: lace.v1.LinkStatus.current_round_trip:type_name -> google.protobuf.Duration
+	20, // 20: lace.v1.LinkStatus.usual_round_trip:type_name -> google.protobuf.Duration
+	19, // 21: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	19, // 22: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	8,  // 23: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
+	13, // 24: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	16, // 25: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }

@@ -19,6 +19,7 @@ type devnetFlags struct {
 	directory         string
 	organizationCount int
 	degree            int
+	notaryCount       int
 	firstPort         int
 }
 
@@ -58,6 +59,12 @@ ready, DIRECTORY/devnet.json lists the profiles and processes. A killed node is 
 	command.Flags().IntVar(&flags.organizationCount, "organizations", 3, "number of organizations")
 	command.Flags().IntVar(&flags.degree, "degree", config.DefaultDegree, "peers per organization in a new devnet")
 	command.Flags().IntVar(
+		&flags.notaryCount,
+		"notaries",
+		0,
+		"`number` of a new devnet's last organizations that are notaries",
+	)
+	command.Flags().IntVar(
 		&flags.firstPort,
 		"first-port",
 		0,
@@ -70,6 +77,9 @@ func (f *devnetFlags) prepareDevnet(isCountExplicit bool) (*devnet.Manifest, err
 	if f.organizationCount < 1 || f.organizationCount > devnet.MaxOrganizations {
 		return nil, fmt.Errorf("--organizations is %d, expected 1 to %d", f.organizationCount, devnet.MaxOrganizations)
 	}
+	if f.notaryCount < 0 || f.notaryCount > f.organizationCount {
+		return nil, fmt.Errorf("--notaries is %d, expected 0 to %d", f.notaryCount, f.organizationCount)
+	}
 	if f.degree < 2 || f.degree > config.MaxDegree {
 		return nil, fmt.Errorf("--degree is %d, expected 2 to %d", f.degree, config.MaxDegree)
 	}
@@ -77,7 +87,9 @@ func (f *devnetFlags) prepareDevnet(isCountExplicit bool) (*devnet.Manifest, err
 	if errors.Is(err, fs.ErrNotExist) {
 		return devnet.Create(f.directory, devnet.Options{
 			Organizations: devnet.ListOrganizations(f.organizationCount), FirstPort: f.firstPort,
-			Adjust: func(_ int, settings *config.Config) { settings.Mesh.Degree = f.degree },
+			Adjust: func(index int, settings *config.Config) {
+				settings.Mesh.Degree, settings.Notary.Enabled = f.degree, index >= f.organizationCount-f.notaryCount
+			},
 		})
 	}
 	if err == nil && isCountExplicit && len(manifest.Organizations) != f.organizationCount {

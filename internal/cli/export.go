@@ -53,6 +53,13 @@ readable only if the terms are opened, so not those on proposals that were kept 
 		"with --kind, open the kind and times of the other records, which proves that none of that kind is withheld")
 	flags.BoolVar(&f.options.AllowUnreplicated, "allow-unreplicated", false,
 		"also export own blocks that no peer holds, which can convict the organization after a restore")
+	flags.BoolVar(
+		&f.request.Dated,
+		"dated",
+		false,
+		"add the notaries' stamps that prove a date of the block or the interval",
+	)
+	flags.StringSliceVar(&f.request.Notaries, "notaries", nil, "with --dated, only the stamps of these `members`")
 	command.MarkFlagsRequiredTogether("first", "last")
 	command.MarkFlagsRequiredTogether("from", "before", "output")
 	return command
@@ -82,6 +89,10 @@ func (f *exportFlags) export(ctx context.Context, env *environment, api *client.
 		request.Proposal = &lacev1.Proposal{Id: id, Disclosure: disclosure}
 	case isDecision || isInterval == isPeriod || f.commitPath != "":
 		return errors.New("give either a block ID, or --first and --last, or --from and --before")
+	case isPeriod && (request.GetDated() || len(request.GetNotaries()) > 0):
+		return errors.New(
+			"--dated needs a block ID or --first and --last; the date of a period's last block covers all of it",
+		)
 	case isPeriod:
 		return f.exportPeriod(ctx, env, api)
 	}

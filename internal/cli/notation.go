@@ -112,9 +112,12 @@ func joinPositions(parts []string) (texts []string) {
 
 // joinMemberNames restores the names, such as "Alder Bank, N.A.", that a list flag has split at their commas.
 func joinMemberNames(parts []string, members []*lacev1.Member) (names []string) {
-	isMember := func(name string) bool {
+	return joinNames(parts, func(name string) bool {
 		return slices.ContainsFunc(members, func(m *lacev1.Member) bool { return roster.EqualNames(m.GetName(), name) })
-	}
+	})
+}
+
+func joinNames(parts []string, isMember func(name string) bool) (names []string) {
 	for len(parts) > 0 {
 		count := len(parts)
 		for count > 1 && !isMember(strings.Join(parts[:count], ",")) {

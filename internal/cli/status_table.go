@@ -33,6 +33,9 @@ func (s nodeStatus) describeState() string {
 	if age := status.GetBackupAge(); age != nil && status.GetCluster().GetRole() == "leader" {
 		parts = append(parts, "backup "+age.AsDuration().Round(time.Second).String()+" old")
 	}
+	if delay := status.GetStampDelay(); delay != nil {
+		parts = append(parts, "notary, stamps "+delay.AsDuration().Truncate(time.Second).String()+" late")
+	}
 	for _, problem := range status.GetProblems() {
 		parts = append(parts, "PROBLEM: "+problem)
 	}

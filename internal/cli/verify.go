@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -34,8 +35,8 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		Long: "Check a proof bundle offline against the genesis file, and print what it proves.\n\n" +
 			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.\n\n" +
 			"The exit status is 1 for an invalid proof. It is 3, after the report, if a commit is not shown to meet its rule,\n" +
-			"the claim rests on a revoked member's key, a record that bounds the period is days away from it, or a part\n" +
-			"that --require names is withheld.",
+			"the claim rests on a revoked member's key, a record that bounds the period is days away from it, a part\n" +
+			"that --require names is withheld, or too few of --notaries have stamped the block before --before.",
 		Args: cobra.ExactArgs(1),
 	}
 	source := addRosterFlags(command)
@@ -51,6 +52,17 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		"",
 		"exempt the records that are shown to be of another `kind` from --require",
 	)
+	var date bundle.DateRequirement
+	var before *timestamppb.Timestamp
+	command.Flags().Var(timestampFlag{&before}, "before", "date or time before which the block must have existed")
+	command.Flags().StringSliceVar(&date.Notaries, "notaries", nil, "`members` whose clocks you trust for --before")
+	command.Flags().IntVar(
+		&date.RequiredCount,
+		"required-notaries",
+		0,
+		"`number` of them that must agree (default: a majority)",
+	)
+	command.MarkFlagsRequiredTogether("before", "notaries")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		parts, err := parsePartNames(*partNames)
 		if err != nil {
@@ -62,6 +74,12 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		members, err := source.loadRoster()
 		if err != nil {
 			return err
+		}
+		if before != nil {
+			isMember := func(name string) bool { return len(members.FindMemberIDs(name)) > 0 }
+			date.Before, date.Notaries, required.Date = before.AsTime(), joinNames(date.Notaries, isMember), &date
+		} else if date.RequiredCount != 0 {
+			return errors.New("--required-notaries needs --before and --notaries")
 		}
 		if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
 			report, err := bundle.VerifyAuditRequired(os.DirFS(arguments[0]), members, required)
@@ -124,6 +142,10 @@ func describeBundleReport(w io.Writer, members *roster.Roster, report *bundle.Re
 		fmt.Fprintf(w, "verified\tequivocation of %s (%s) in %s\n", proof.OffenderName, proof.Offender, members.Name())
 		fmt.Fprintf(w, "signed\t%s\nalso signed\t%s\n", proof.Blocks[0], proof.Blocks[1])
 		return
+	}
+	for _, stamp := range report.Stamps {
+		fmt.Fprintf(w, "existed before\t%s, if you trust the clock of %s (%s)\n",
+			stamp.Before.Format(time.RFC3339), stamp.CreatorName, stamp.ID.Creator)
 	}
 	describeNotes(w, members, report.Notes)
 }

@@ -201,6 +201,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	if opened := n.instance.Load(); opened != nil {
 		snapshot.Core, snapshot.BackupAge = opened.Core, opened.getBackupAge()
 		snapshot.DecisionLag = opened.api.GetDecisions().GetLag()
+		snapshot.StampDelay = opened.api.GetStampDelay()
 		snapshot.InboxKeyOverdueTime = opened.api.GetInbox().GetKeyOverdueTime()
 	}
 	return snapshot

@@ -134,6 +134,7 @@ func (i *instance) startAPI() (err error) {
 		ReadBackupIndex:       i.readBackupIndex,
 		CheckMeshCertificate:  i.checkMeshCertificate,
 		InboxRotationInterval: n.config.Inbox.RotationInterval.Duration,
+		IsNotary:              n.config.Notary.Enabled,
 		MaxConnections:        n.portLimits.CountConnections(),
 		IsReady:               func() bool { return !hasFailure(n.checkReadiness()) },
 		WriteBackup: backup.Source{

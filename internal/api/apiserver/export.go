@@ -40,11 +40,14 @@ type exporter struct {
 	file                  *bundle.Writer
 	// members is the roster whose amendments the bundle holds. It is read after the blocks of the claim.
 	members *roster.Roster
-	// subjects has the ranges of the proposals that the verdicts of an interval answer, and of lost blocks around it.
+	// subjects has the ranges of the proposals that the verdicts of an interval answer, of lost blocks around it, and
+	// of its stamps.
 	subjects           *rangeSet
 	allowsUnreplicated bool
 	// period selects the records outside an interval whose terms may be opened. It is nil if there are none.
 	period *sequencer.RecordFilter
+	// notaries, unless it is empty, selects the stamps of a dated bundle.
+	notaries []block.MemberID
 	// lastErasure is the block that hasErasureTag has loaded last.
 	lastErasure feed.Block
 
@@ -86,8 +89,9 @@ func (s *decisionService) Export(
 		e.otherKindParts, e.parts = e.parts, append(request.GetKindParts().List(), e.parts...)
 		e.detail += fmt.Sprintf(", and %v of one kind", request.GetKindParts().List())
 	}
-	var err error
+	err := e.parseDating(request)
 	switch isDecision := request.GetProposal() != nil; {
+	case err != nil:
 	case e.kind == "" && request.GetKindParts() != nil, e.kind != "" && !isInterval:
 		err = newInvalidArgument("kind_parts needs kind, and kind an interval")
 	case e.kind != "" && hasErasablePart(e.otherKindParts):
@@ -167,6 +171,9 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 	e.detail += fmt.Sprintf(" of sequences %d to %d", first, last)
 	end, err := e.waitForSequence(ctx, e.Self.Member, last, time.Now().Add(publicationWait))
 	if err != nil {
+		return err
+	}
+	if err := e.addDateProof(ctx, end, e.subjects); err != nil {
 		return err
 	}
 	e.members = e.Replica.Roster()

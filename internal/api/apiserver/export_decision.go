@@ -28,6 +28,8 @@ type rangeSet struct {
 	latest map[block.MemberID]block.ID
 	// firstSequences has the first added block of each range, by its end.
 	firstSequences map[block.ID]uint64
+	// isMinimal selects writeMinimalRanges.
+	isMinimal bool
 }
 
 func newRangeSet(view blockstore.View) *rangeSet {
@@ -76,6 +78,9 @@ func (r *rangeSet) visitRanges(visit func(block.ID) (*block.HashedRange, error))
 }
 
 func (e *exporter) writeRanges(ctx context.Context, ranges *rangeSet) error {
+	if ranges.isMinimal {
+		return e.writeMinimalRanges(ctx, ranges)
+	}
 	return ranges.visitRanges(func(id block.ID) (*block.HashedRange, error) {
 		stored, err := e.waitForBlock(ctx, id, time.Time{})
 		if err != nil {
@@ -108,6 +113,9 @@ func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequ
 	}
 	ranges := newRangeSet(e.view)
 	if _, err := ranges.add(stored); err != nil {
+		return err
+	}
+	if err := e.addDateProof(ctx, stored, ranges); err != nil {
 		return err
 	}
 	// The references come first, because a call must not wait for a slot while it holds a record.
@@ -190,7 +198,7 @@ func (e *exporter) discloseKept(ctx context.Context, id block.ID) (*block.Disclo
 	return kept, err
 }
 
-// addReferencingBlocks adds the tagged blocks that reference id.
+// addReferencingBlocks adds the tagged blocks that reference id, except stamps.
 func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges *rangeSet) error {
 	if err := e.awaitSiblingFrontier(ctx, graphScope); err != nil {
 		return err
@@ -200,7 +208,8 @@ func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges
 		for {
 			blocks, hasMore, err := reader.Read(ctx, lacev1.DefaultPageSize)
 			for i := 0; i < len(blocks) && err == nil; i++ {
-				if len(blocks[i].Header.Tags) > 0 && !e.hasVoidAdmission(blocks[i].ID.Creator) {
+				if tags := blocks[i].Header.Tags; len(tags) > 0 && !block.IsStamp(tags) &&
+					!e.hasVoidAdmission(blocks[i].ID.Creator) {
 					_, err = ranges.add(blocks[i])
 				}
 			}

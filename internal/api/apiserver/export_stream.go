@@ -15,6 +15,7 @@ type chunkWriter struct {
 	beforeSend func() error
 	chunk      []byte
 	byteCount  int
+	isDated    bool
 }
 
 func (w *chunkWriter) Write(data []byte) (int, error) {
@@ -38,7 +39,7 @@ func (w *chunkWriter) sendChunk() error {
 	if err := w.beforeSend(); err != nil {
 		return err
 	}
-	response := &lacev1.ExportResponse{Chunk: w.chunk}
+	response := &lacev1.ExportResponse{Chunk: w.chunk, Dated: w.isDated}
 	w.chunk = w.chunk[:0]
 	return w.stream.Send(response)
 }

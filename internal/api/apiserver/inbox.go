@@ -18,7 +18,6 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/matching"
 	"github.com/salvora/blocklace/internal/base/protocol"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 const (
@@ -32,40 +31,12 @@ type inboxService struct{ *decisionService }
 
 func (s *backend) startInbox() *matching.Service {
 	return matching.Start(matching.Options{
-		Self: s.Self.Member, View: s.view, Replica: s.Replica, Chain: inboxChain{s.Sequencer}, Index: s.references,
+		Self: s.Self.Member, View: s.view, Replica: s.Replica, Chain: blockingChain{s.Sequencer}, Index: s.references,
 		Decisions: s.decisions, Finalized: cmp.Or(s.Finalized, new(protocol.Finalized)),
 		RotationInterval: cmp.Or(s.InboxRotationInterval, matching.DefaultRotationInterval),
 		FetchState:       s.FetchState,
 		FS:               s.FS, Directory: filepath.Join(s.Directory, inboxDirectoryName), Space: s.Space, Logger: s.Logger,
 	})
-}
-
-// inboxChain implements matching.OwnChain.
-type inboxChain struct{ sequencer Sequencer }
-
-func (c inboxChain) Status() sequencer.Status { return c.sequencer.Status() }
-
-func (c inboxChain) ListRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
-	return await(ctx, func(done func(sequencer.RecordPage, error)) { c.sequencer.ListRecords(filter, done) })
-}
-
-func (c inboxChain) ListLostAround(ctx context.Context, sequence uint64) ([]block.ID, error) {
-	return await(ctx, func(done func([]block.ID, error)) { c.sequencer.ListLostAround(sequence, sequence, done) })
-}
-
-func (c inboxChain) Append(ctx context.Context, request sequencer.AppendRequest) sequencer.AppendResult {
-	results, err := await(ctx, func(done func([]sequencer.AppendResult, error)) {
-		c.sequencer.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) { done(results, nil) })
-	})
-	if err != nil {
-		return sequencer.AppendResult{Err: err}
-	}
-	return results[0]
-}
-
-func (c inboxChain) EraseRecords(ctx context.Context, ids []block.ID) error {
-	_, err := await(ctx, func(done func(int, error)) { c.sequencer.EraseRecords(ids, done) })
-	return err
 }
 
 func (s *inboxService) EnableInbox(

@@ -47,7 +47,7 @@ func (s *recordService) loadCursorCipher(ctx context.Context, mayCreate bool) (c
 		return nil, errLostCursorKey
 	}
 	request := sequencer.AppendRequest{Kind: cursorKeyKind, IdempotencyKey: cursorKeyKind, OmitsSignature: true}
-	if result := (inboxChain{s.Sequencer}).Append(ctx, request); result.Err != nil {
+	if result := (blockingChain{s.Sequencer}).Append(ctx, request); result.Err != nil {
 		return nil, result.Err
 	}
 	return s.loadCursorCipher(ctx, false)

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/api/matching"
+	"github.com/salvora/blocklace/internal/api/notary"
 	"github.com/salvora/blocklace/internal/api/statecopy"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/latency"
@@ -31,6 +32,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/stamps"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -55,6 +57,7 @@ type Replica interface {
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))
 	IsOverloaded() bool
+	ListRecordTips() []block.ID
 	OverrideRecovery()
 	Status() replica.Status
 }
@@ -115,6 +118,8 @@ type Options struct {
 	InboxRotationInterval time.Duration
 	// FetchState may be nil.
 	FetchState statecopy.Fetcher
+	// IsNotary makes the node append stamps while it leads.
+	IsNotary bool
 	// GetHostStatus may be nil.
 	GetHostStatus func() HostStatus
 	// HasContinuousBackup makes an erasure wait until it outlasts the loss of all three disks.
@@ -140,6 +145,8 @@ type backend struct {
 	references *refindex.Index
 	decisions  *decisions.Service
 	inbox      *matching.Service
+	stamps     *stamps.Finder
+	notary     *notary.Service // nil unless IsNotary is set
 	returning  returningCallers
 	feed       sharedFeed
 }
@@ -196,6 +203,7 @@ func New(options Options) (*Server, error) {
 		view:       view,
 		accessLog:  accessLog,
 		references: references,
+		stamps:     stamps.NewFinder(view, references),
 	}
 	shared.decisions = decisions.Start(decisions.Options{
 		Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
@@ -204,7 +212,7 @@ func New(options Options) (*Server, error) {
 		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
 		IsUpgradeFinalized: shared.isUpgradeFinalized, FetchState: options.FetchState,
 	})
-	shared.inbox = shared.startInbox()
+	shared.inbox, shared.notary = shared.startInbox(), shared.startNotary()
 	records := &recordService{shared}
 	decider, dispatcher := &decisionService{records}, connect.NewServer(shared.intercept)
 	handler := services{
@@ -275,6 +283,9 @@ func (s *Server) CheckAccessLog() error { return s.backend.accessLog.CheckStall(
 // Close ends the calls in progress and waits for them. Call it once, before closing the store.
 func (s *Server) Close() error {
 	s.admission.Close()
+	if s.backend.notary != nil {
+		s.backend.notary.Close()
+	}
 	s.backend.inbox.Close()
 	s.backend.decisions.Close()
 	return errors.Join(s.backend.references.Close(), s.backend.accessLog.Close())

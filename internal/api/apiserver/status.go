@@ -89,6 +89,7 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount
 	}
 	s.addHostStatus(response, &graph)
+	s.addNotaryStatus(response)
 	response.Ready = response.GetReady() || isReadyWhileBarred
 	return response, nil
 }

@@ -117,7 +117,7 @@ func (s *inboxService) takeStep(ctx context.Context, step *matching.Step) (err e
 			return err
 		}
 		markSubmitted(ctx)
-		result := inboxChain{s.Sequencer}.Append(ctx, *step.Proposal)
+		result := blockingChain{s.Sequencer}.Append(ctx, *step.Proposal)
 		step.Decision = result.ID
 		return s.logAppend(ctx, "propose", result, result.Err)
 	}

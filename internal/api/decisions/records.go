@@ -41,7 +41,7 @@ func newRecord(content sequencer.Content) *record {
 
 // isDecisionRecord reports whether an available or erased record is a proposal, a verdict or an import.
 func isDecisionRecord(content *sequencer.Content) bool {
-	return len(content.Tags) > 0 && !inbox.IsKeyRecord(content.Tags)
+	return len(content.Tags) > 0 && !inbox.IsKeyRecord(content.Tags) && !block.IsStamp(content.Tags)
 }
 
 // getKeptDisclosure opens the terms of the proposal that the record keeps. It returns nil if there is none.

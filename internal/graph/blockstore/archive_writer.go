@@ -142,7 +142,7 @@ func (w *segmentEncoder) addRange(source *Group, index int) error {
 		entry = &w.group[last]
 	}
 	if entry == nil || entry.Last()+1 != signed.First || entry.Count+signed.Count > w.settings.MaxBlocksPerSignature ||
-		len(entry.Bodies)+len(signed.Bodies) > block.MaxRangeBytes {
+		!signed.MayExtend(len(entry.Bodies)) {
 		w.lastEntries[key], w.group = len(w.group), append(w.group, archive.Entry{Range: signed})
 		entry = &w.group[len(w.group)-1]
 		entry.Bodies = slices.Clone(signed.Bodies)

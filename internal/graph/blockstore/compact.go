@@ -176,7 +176,7 @@ func mergeRecords(records []record, maxBlockCount int) (merged []record) {
 	for _, next := range records {
 		index, isOpen := open[next.signed.Creator]
 		if !isOpen || merged[index].signed.Count+next.signed.Count > maxBlockCount ||
-			len(merged[index].signed.Bodies)+len(next.signed.Bodies) > block.MaxRangeBytes {
+			!next.signed.MayExtend(len(merged[index].signed.Bodies)) {
 			open[next.signed.Creator], parts = len(merged), append(parts, []record{next})
 			next.signed.Bodies, next.forkPointers = slices.Clip(next.signed.Bodies), slices.Clip(next.forkPointers)
 			merged = append(merged, next)

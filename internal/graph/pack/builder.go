@@ -146,7 +146,7 @@ func (b *Builder) addRange(next, whole *block.Range, branch uint32) {
 	if !isOpen {
 		index = noRange
 	} else if open := &b.ranges[index]; open.first+uint64(open.count) == next.First &&
-		open.count+whole.Count <= b.settings.MaxBlocksPerSignature && open.bodyBytes+len(whole.Bodies) <= block.MaxRangeBytes {
+		open.count+whole.Count <= b.settings.MaxBlocksPerSignature && whole.MayExtend(open.bodyBytes) {
 		b.extendRange(index, next)
 		return
 	}

@@ -29,7 +29,7 @@ type tipCreator struct {
 	selectedAt         time.Time
 	// witnessed is the highest sequence that an own block points to.
 	witnessed uint64
-	// lastRecord is at least the last block that has a record, or has a barred member's new block in its past.
+	// lastRecord is at least the last block that has a record and is no stamp, or has a barred member's new block in its past.
 	lastRecord uint64
 	// head is the durable one, as of the selector's version.
 	head        uint64
@@ -100,7 +100,8 @@ func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberI
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, signed := range group {
-		if creator := s.creators[signed.Creator]; creator != nil {
+		// A notary appends a stamp each minute, for which a quiet network needs no witness and no further stamp.
+		if creator := s.creators[signed.Creator]; creator != nil && signed.HasOrdinaryRecord() {
 			creator.lastRecord = max(creator.lastRecord, signed.LastRecordSequence)
 		}
 		if signed.Creator != self {

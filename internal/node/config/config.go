@@ -29,6 +29,7 @@ type Config struct {
 	Signing    Signing    `toml:"signing"`
 	API        API        `toml:"api"`
 	Inbox      Inbox      `toml:"inbox,omitempty"`
+	Notary     Notary     `toml:"notary,omitempty"`
 	Monitoring Monitoring `toml:"monitoring"`
 	Log        Log        `toml:"log"`
 }
@@ -102,6 +103,11 @@ type API struct {
 type Inbox struct {
 	// RotationInterval is how long a key is the newest, and how long it is kept afterwards; 0 selects the default.
 	RotationInterval Duration `toml:"rotation_interval,omitempty"`
+}
+
+// Notary configures the stamps that date other members' records.
+type Notary struct {
+	Enabled bool `toml:"enabled,omitempty"`
 }
 
 // Monitoring configures the unauthenticated plain HTTP listeners.

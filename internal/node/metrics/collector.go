@@ -71,6 +71,7 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitGauge("decision_lag_seconds", "How long the decision states have been behind.", s.DecisionLag.Seconds())
 	e.emitGauge("inbox_key_overdue_seconds", "How long the rotation or erasure of an inbox key has been due.",
 		s.InboxKeyOverdueTime.Seconds())
+	e.emitGauge("stamp_delay_seconds", "How long a stamp of this notary has been due.", s.StampDelay.Seconds())
 	e.emitCounter("long_steps", "Steps that blocked an event loop for over a second.", s.LongStepCount)
 	const expiryName, expiryHelp = "certificate_expiry_timestamp_seconds", "When the node's certificate expires."
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")

@@ -39,6 +39,7 @@ type Snapshot struct {
 	MeshCertificateExpiry time.Time
 	APICertificateExpiry  time.Time
 	DecisionLag           time.Duration
+	StampDelay            time.Duration
 	InboxKeyOverdueTime   time.Duration
 	// BackupAge is nil without a continuous backup.
 	BackupAge     *time.Duration

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
@@ -16,7 +17,10 @@ func TestShellExamplesOfTheManual(t *testing.T) {
 	testtool.FindProgram(t, "curl")
 	testtool.FindProgram(t, "jq")
 	directory, binaries := t.TempDir(), t.TempDir()
-	manifest, err := devnet.Create(directory, devnet.Options{Organizations: devnet.ListOrganizations(4)})
+	manifest, err := devnet.Create(directory, devnet.Options{
+		Organizations: devnet.ListOrganizations(4),
+		Adjust:        func(index int, settings *config.Config) { settings.Notary.Enabled = index == 3 },
+	})
 	requireNoError(t, err)
 	running, err := devnet.Start(newContext(t), executable, manifest)
 	requireNoError(t, err)
@@ -26,6 +30,7 @@ func TestShellExamplesOfTheManual(t *testing.T) {
 	for page, expected := range map[string]string{
 		"README.md":         `(?s)"creator_name": "org-0".*CONTENT_STATE_HELD_ELSEWHERE\nhello$`,
 		"docs/inbox.md":     `^(\S+  committed  \S+\n){2}$`,
+		"docs/notaries.md":  `(?s)existed before .* clock of org-3`,
 		"docs/api.md":       `(?s)^verified +decision of org-0.*\(100000 bytes\)`,
 		"docs/decisions.md": `(?s)terms +"\{\\"amount.*org-1 +approve.*org-0 +commit.*records erased: 1`,
 	} {

@@ -284,5 +284,6 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 		features,
 		newDecisionFeatures(own, other, writeFile, directory),
 		newInboxFeatures(own, other, writeFile, genesis),
+		newNotaryFeatures(own, oldest.GetId(), writeFile, genesis),
 	)
 }

@@ -2,7 +2,7 @@
 # Usage: run.sh BIN_DIRECTORY DATA_DIRECTORY [FLAG...]. BIN_DIRECTORY holds lace and feature-timing, which is built from
 # *.go here. With flags, such as -history 1000000, only the features are timed.
 bin=$1 data=$(mktemp -d -p "$2")
-"$bin/lace" devnet --organizations 3 --directory "$data/net" >"$data/log" 2>&1 &
+"$bin/lace" devnet --organizations 3 --notaries 1 --directory "$data/net" >"$data/log" 2>&1 &
 devnet=$!
 trap 'kill $devnet; wait; rm -rf "$data"' EXIT
 until [ -e "$data/net/devnet.json" ]; do kill -0 $devnet && sleep 0.2 || exit 1; done

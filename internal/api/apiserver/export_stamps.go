@@ -1,0 +1,152 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/stamps"
+)
+
+const (
+	// The stamps of a new block arrive within usualStampDelay, even at the peak. An export waits for up to maxStampWait.
+	usualStampDelay, maxStampWait = 2500 * time.Millisecond, 5 * time.Second
+	stampPollInterval             = 50 * time.Millisecond
+)
+
+// parseDating reads the fields of a request that ask for stamps.
+func (e *exporter) parseDating(request *lacev1.ExportRequest) (err error) {
+	switch e.output.isDated = request.GetDated(); {
+	case len(request.GetNotaries()) > 0 && !request.GetDated():
+		return newInvalidArgument("notaries needs dated")
+	case request.GetDated() && request.GetOffender() != "":
+		return newInvalidArgument("dated needs a proposal or an interval, not an offender")
+	}
+	e.notaries, err = e.resolveMembers("notaries", request.GetNotaries())
+	slices.SortFunc(e.notaries, block.MemberID.Compare)
+	e.notaries = slices.Compact(e.notaries)
+	return err
+}
+
+// addDateProof adds the stamps that cover target to ranges, if the request is dated.
+func (e *exporter) addDateProof(ctx context.Context, target feed.Block, ranges *rangeSet) error {
+	if !e.output.isDated {
+		return nil
+	}
+	covers, err := e.waitForStamps(ctx, target)
+	if err != nil {
+		return err
+	}
+	if addedCount, err := ranges.addCovers(target.ID, covers); addedCount > 0 || err != nil {
+		return err
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"no stamp of a selected notary in good standing covers block %s within %d blocks of its chain; "+
+			"for an older one, date an interval that ends later", target.ID, lacev1.MaxExportBlocks/2)
+}
+
+// waitForStamps waits only for those of a new block.
+func (e *exporter) waitForStamps(ctx context.Context, target feed.Block) ([]stamps.Cover, error) {
+	for age := max(time.Since(target.ExposedAt), 0); ; age += stampPollInterval {
+		isLast := age >= maxStampWait
+		if isLast {
+			if err := e.awaitSiblingFrontier(ctx, newScope(e.notaries...)); err != nil {
+				return nil, err
+			}
+		}
+		covers, err := e.findStamps(ctx, target, e.notaries)
+		if isLast || err != nil || len(covers) > 0 && (len(covers) == len(e.notaries) ||
+			len(e.notaries) == 0 && age >= usualStampDelay) {
+			return covers, err
+		}
+		if !ctxtime.Sleep(ctx, stampPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// findStamps returns those of notaries, or of any member if that is empty. It omits barred members, since a verifier knows
+// of no conviction.
+func (e *exporter) findStamps(
+	ctx context.Context,
+	target feed.Block,
+	notaries []block.MemberID,
+) (covers []stamps.Cover, err error) {
+	query := stamps.NearestQuery{
+		Target: target, MaxDistance: lacev1.MaxExportBlocks / 2,
+		ExpectedCount: cmp.Or(len(notaries), maxListedMembers), RequiredCount: len(notaries)/2 + 1,
+		Selects: func(member block.MemberID) bool {
+			return (len(notaries) == 0 || slices.Contains(notaries, member)) && !e.Replica.IsBarred(member)
+		},
+	}
+	err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() (err error) {
+		covers, err = e.stamps.FindNearest(ctx, query)
+		return err
+	})
+	return covers, err
+}
+
+// addCovers adds each stamp with the blocks that link its reference to target, unless those are on another branch.
+func (r *rangeSet) addCovers(target block.ID, covers []stamps.Cover) (addedCount int, _ error) {
+	r.isMinimal = true
+	loader := feed.Loader{View: r.view}
+	for _, cover := range covers {
+		isAdded := true
+		for id := cover.Reference; isAdded && id.Sequence > target.Sequence; {
+			stored, err := loader.Load(id)
+			if err != nil {
+				return 0, err
+			}
+			stored.ID.Sequence, id = max(stored.Range.First, target.Sequence), stored.Range.ParentID()
+			if isAdded, err = r.add(stored); err != nil {
+				return 0, err
+			}
+		}
+		if isAdded {
+			if _, err := r.addBlock(cover.ID); err != nil {
+				return 0, err
+			}
+			addedCount++
+		}
+	}
+	return addedCount, nil
+}
+
+// writeMinimalRanges omits the blocks before the added ones, and joins adjacent ranges under the later signature.
+func (e *exporter) writeMinimalRanges(ctx context.Context, ranges *rangeSet) error {
+	slices.SortFunc(ranges.ends, block.ID.Compare)
+	var joined *block.HashedRange
+	for _, end := range ranges.ends {
+		first := ranges.firstSequences[end]
+		var parts []*block.HashedRange
+		for id := end; id.Sequence >= first; id = parts[len(parts)-1].ParentID() {
+			stored, err := e.waitForBlock(ctx, id, time.Time{})
+			if err != nil {
+				return err
+			}
+			parts = append(parts, stored.Range.TrimBefore(first))
+		}
+		for _, part := range slices.Backward(parts) {
+			if joined != nil {
+				if longer := joined.Join(part, e.members.Settings().MaxBlocksPerSignature); longer != nil {
+					part = longer
+				} else if err := e.writeAttestation(ctx, joined); err != nil {
+					return err
+				}
+			}
+			joined = part
+		}
+	}
+	if joined == nil {
+		return nil
+	}
+	return e.writeAttestation(ctx, joined)
+}
