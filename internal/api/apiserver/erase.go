@@ -48,7 +48,11 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkErasable(ctx, ids, request.GetAbandon()); err != nil {
+	erase, err := await(ctx, func(done func(sequencer.PreparedErasure, error)) { s.Sequencer.PrepareErasure(ids, done) })
+	if erase == nil && err == nil {
+		erase, err = s.prepareAfterCheck(ctx, ids, request.GetAbandon())
+	}
+	if err != nil {
 		return nil, err
 	}
 	detail := ""
@@ -62,9 +66,14 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	var syncError error
 	erasedCount, err := await(ctx, func(done func(int, error)) {
 		markSubmitted(ctx)
-		s.Sequencer.EraseRecords(ids, done)
+		erase(done)
 		syncError = s.accessLog.Sync()
 	})
+	if errors.Is(err, sequencer.ErrLeaderChanged) {
+		if erase, err = s.prepareAfterCheck(ctx, ids, request.GetAbandon()); err == nil {
+			erasedCount, err = await(ctx, erase)
+		}
+	}
 	if err != nil {
 		_ = s.logOutcome(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
 		return nil, err
@@ -79,6 +88,15 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		}
 	}
 	return response, syncError
+}
+
+// prepareAfterCheck returns the erasure of ids, unless one of them belongs to an open decision.
+func (s *recordService) prepareAfterCheck(
+	ctx context.Context,
+	ids []block.ID,
+	abandons bool,
+) (sequencer.PreparedErasure, error) {
+	return func(done func(int, error)) { s.Sequencer.EraseRecords(ids, done) }, s.checkErasable(ctx, ids, abandons)
 }
 
 // listUnrecordedErasures returns those of ids that a restore has lost, unless the chain records their erasure for good.

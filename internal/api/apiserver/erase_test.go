@@ -21,6 +21,10 @@ func (s *fakeSequencer) EraseRecords(ids []block.ID, done func(int, error)) {
 	done(len(ids), nil)
 }
 
+func (s *fakeSequencer) PrepareErasure(_ []block.ID, done func(sequencer.PreparedErasure, error)) {
+	done(s.preparedErasure, nil)
+}
+
 // exposeRecordsWithTerms exposes count own records, and serves them in pages of one. No read of content that
 // isBlocked selects is answered.
 func (f *fixture) exposeRecordsWithTerms(
@@ -102,5 +106,17 @@ func TestAbandonErasesNoRecordThatTheCheckHasNotRead(t *testing.T) {
 	f.expectCode("a blocked read", getError(f.api.Erase(t.Context(), request)), connect.CodeUnavailable)
 	if count := f.sequencer.erasureCount.Load(); count != 0 {
 		t.Errorf("%d erasures are submitted, expected 0", count)
+	}
+}
+
+func TestPreparedErasureIsCheckedAfterAChangeOfLeader(t *testing.T) {
+	f := newFixture(t)
+	records, request := f.exposeRecordsWithTerms(1, func(uint64) bool { return false })
+	f.sequencer.preparedErasure = func(done func(int, error)) { done(0, sequencer.ErrLeaderChanged) }
+	f.check(getError(f.api.Erase(t.Context(), request)))
+	f.exposeApproval(&records[0])
+	f.expectCode("with an answer", getError(f.api.Erase(t.Context(), request)), connect.CodeFailedPrecondition)
+	if count := f.sequencer.erasureCount.Load(); count != 1 {
+		t.Errorf("EraseRecords was called %d times, expected once", count)
 	}
 }

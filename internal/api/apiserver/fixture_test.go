@@ -235,7 +235,8 @@ type fakeSequencer struct {
 
 	hasSiblingWithSpace atomic.Bool
 	// erasureCount counts the calls of EraseRecords.
-	erasureCount atomic.Int64
+	erasureCount    atomic.Int64
+	preparedErasure sequencer.PreparedErasure
 }
 
 func (s *fakeSequencer) IsBusy() bool { return false }

@@ -70,6 +70,7 @@ type Sequencer interface {
 	ReadHead(done func(block.ID, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
+	PrepareErasure(ids []block.ID, done func(sequencer.PreparedErasure, error))
 	MarkDisclosed(sequences []uint64, done func(error))
 	ListLostAround(first, last uint64, done func([]block.ID, error))
 	LookUpMark(name string, done func(sequencer.MarkLookup, error))

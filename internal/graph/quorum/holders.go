@@ -46,6 +46,8 @@ type holders struct {
 	documents atomic.Pointer[membership.State]
 	// demandedAt is the Unix time in nanoseconds at which a caller last waited for a confirmation.
 	demandedAt atomic.Int64
+	// onUpdate is the argument of NotifyOfHolders, until it is called.
+	onUpdate atomic.Pointer[func()]
 	// interrupted wakes all waiters: when the siblings or the documents change, and with each heartbeat.
 	interrupted broadcast.Signal
 
@@ -154,6 +156,10 @@ func (h *holders) SelectWithoutSecondHolder(ids []block.ID) []block.ID {
 	}
 	return unconfirmed
 }
+
+// NotifyOfHolders calls notify once, after the next fsync of the graph or push of a sibling, or with the next heartbeat.
+// It replaces the argument of an earlier call. notify must not block.
+func (h *holders) NotifyOfHolders(notify func()) { h.onUpdate.Store(&notify) }
 
 // GetConfirmedSequence returns the last block of a creator's main branch that is known to have a second holder.
 func (h *holders) GetConfirmedSequence(creator block.MemberID) uint64 {

@@ -143,6 +143,9 @@ func (h *holders) updateWithDemand(isDemanded bool) {
 	if h.shared.version != version {
 		h.shared.changed.Notify()
 	}
+	if notify := h.onUpdate.Swap(nil); notify != nil {
+		(*notify)()
+	}
 	for _, sibling := range h.links.siblings {
 		h.sendQueries(sibling)
 	}

@@ -45,6 +45,7 @@ type Barriers interface {
 	// The second holder, which precedes a response.
 	SelectUnconfirmed(ids []block.ID) []block.ID
 	SelectWithoutSecondHolder(ids []block.ID) []block.ID
+	NotifyOfHolders(notify func())
 	GetConfirmedSequence(creator block.MemberID) uint64
 	AwaitSecondHolder(ctx context.Context, ids []block.ID) error
 	AreDocumentsConfirmed() bool

@@ -12,7 +12,7 @@ import (
 const (
 	// maxBatchedBytes is the size from which deferred entries amortize their packet and fsync.
 	maxBatchedBytes = 64 << 10
-	// maxShortSync bounds what an append at a follower waits to save a packet. See journal/append-path.md.
+	// maxShortSync bounds what an append waits to save a packet. See journal/append-path.md.
 	maxShortSync = 1500 * time.Microsecond
 	// An answer is late after hedgeFactor times the usual commit latency, within these bounds.
 	hedgeFactor   = 2
@@ -111,12 +111,16 @@ func (b *batcher) recordProposal(index uint64, proposal *Proposal) {
 			follower.demandedIndex = index
 		}
 		// An origin needs the leader's progress too, whose packet costs more than the wait for a short fsync.
-		awaitsSync := isOrigin && len(b.consensus.held) == 0 && peer.isAdmitted &&
-			b.consensus.writeLatency <= min(peer.link.RoundTrip(), maxShortSync)
+		awaitsSync := isOrigin && len(b.consensus.held) == 0 && peer.isAdmitted && b.consensus.isWriteShort(peer)
 		if isLate || !b.mayBatch(peer) || isNeeded && !awaitsSync {
 			follower.appends.markDue(index)
 		}
 	}
+}
+
+// isWriteShort reports that waiting for a write of this node costs less than a further packet to peer.
+func (c *consensus) isWriteShort(peer *sibling) bool {
+	return c.writeLatency <= min(peer.link.RoundTrip(), maxShortSync)
 }
 
 // isSpared reports whether the other follower completes the quorum for the entry at index.

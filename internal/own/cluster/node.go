@@ -227,7 +227,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.Messages = &Messenger{siblings: n.siblings, batcher: n.batcher}
 	n.Entries = &Replicator{
-		options: n.options, siblings: n.siblings, consensus: n.consensus, batcher: n.batcher,
+		options: n.options, siblings: n.siblings, consensus: n.consensus, batcher: n.batcher, barriers: n.barriers,
 		pacer: pacer{executor: options.Executor},
 	}
 	n.Upgrade = &Finalizer{options: n.options, siblings: n.siblings, closeLink: n.closeLink}
@@ -562,6 +562,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return n.receiver.handleRaftMessage(peer, message.Message)
 	case *clusterwire.AppendRefusal:
 		return n.election.handleAppendRefusal(peer, message)
+	case *clusterwire.AppendClearance:
+		return n.consensus.releaseHeldEntries(message.Term, message.Index)
 	case *clusterwire.Progress:
 		n.progress.handle(peer, message)
 	case *clusterwire.BarrierQuery:

@@ -74,7 +74,7 @@ func (r *raftReceiver) admitRaftMessage(peer *sibling, message *raftpb.Message) 
 		r.election.recordFollowerContact()
 	case raftpb.MsgAppResp:
 		r.election.recordFollowerContact()
-		err := r.consensus.releaseHeldEntries(message)
+		err := r.consensus.handleHeldAcknowledgement(message)
 		return r.sites.admitResponse(peer, message), err
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return r.election.admitVoteRequest(message), nil

@@ -28,6 +28,7 @@ type Replicator struct {
 	siblings  siblings
 	consensus *consensus
 	batcher   *batcher
+	barriers  *barriers
 	pacer     pacer
 
 	lastStageID uint64
@@ -38,6 +39,8 @@ type EntrySize struct {
 	RequestCount, ByteCount int
 	// IsClosed reports that no further request can join the entry, so that a wait would save no round.
 	IsClosed bool
+	// IsDeferrable reports that each request may wait for the entry of a later one.
+	IsDeferrable bool
 }
 
 // Proposal is a new entry.
@@ -45,7 +48,7 @@ type Proposal struct {
 	Data []byte
 	// StageID is the result of StageContent for the entry's whole content, or 0.
 	StageID uint64
-	// ReferencedCreators must not be barred at the first follower that stores the entry. See PrefersTentativeEntry.
+	// ReferencedCreators must not be barred at the first follower that stores the entry. See MayProposeTentative.
 	ReferencedCreators []block.MemberID
 	// Deadline is when the leader needs the commit. The zero value is at once.
 	Deadline time.Time
@@ -72,13 +75,26 @@ func (r *Replicator) AdmitEntry(size EntrySize) bool {
 	if fast := r.batcher.getFastFollower(); fast != nil {
 		delay = max(delay, fast.follower.report.ProcessingDelay)
 	}
-	return r.pacer.admitRound(computeSpacing(delay), isOverlapping)
+	if size.IsDeferrable && !r.pacer.admitDeferrable(delay) {
+		return false
+	}
+	return r.pacer.admitRound(computeSpacing(delay), isOverlapping, size.IsDeferrable)
+}
+
+// GetCurrentTerm returns the term of a leader that has applied every write which any node has acknowledged in that term
+// or before, and otherwise 0. If an entry that it proposes later in the term commits, no other leader existed at the call.
+func (r *Replicator) GetCurrentTerm() uint64 {
+	appliedIndex, _ := r.options.Application.GetApplied()
+	if !r.consensus.isLeader() || appliedIndex < r.barriers.getReadIndex() {
+		return 0
+	}
+	return r.consensus.term
 }
 
 // AdmitForwarding is AdmitEntry for the proposals that a follower sends to the leader.
 func (r *Replicator) AdmitForwarding(isOverlapping bool) bool {
 	delay, _ := r.options.Application.GetLoad()
-	return r.pacer.admitRound(computeSpacing(delay), isOverlapping)
+	return r.pacer.admitRound(computeSpacing(delay), isOverlapping, false)
 }
 
 // GetProposed returns the leader's last entry, and the size of the entries that are not yet in its log.

@@ -210,5 +210,9 @@ func (n *Node) handleStagedAppend(peer *sibling, message *clusterwire.StagedAppe
 	if !isComplete || !n.IsParticipating() || n.record.excludes(peer) || n.consensus.refuseIfBarred(peer, message) {
 		return nil
 	}
-	return n.receiver.handleRaftMessage(peer, message.Message)
+	err := n.receiver.handleRaftMessage(peer, message.Message)
+	if err == nil && len(message.ReferencedCreators) > 0 {
+		n.consensus.sendClearance(peer, message.Message)
+	}
+	return err
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // A record may reference a block only if two nodes have not barred its creator since the request began. For a request at
 // the leader, the first follower that stores the entry is the second of those. The leader sends such a tentative entry
-// before it gives it to the library and its log, which follows that follower's acknowledgement. So an entry that both
-// followers refuse is on no disk, and the check costs an fsync instead of a round trip.
+// before it gives it to the library and its log, which follows that follower's clearance or acknowledgement. So an entry
+// that both followers refuse is on no disk, and the check takes no round of its own.
 //
 // To Raft this is a leader with a slow disk. It never uses the index for another entry, but ends its term instead.
 // See journal/tentative-entries.md.
@@ -52,16 +53,12 @@ func (held heldEntries) countBytes() (byteCount int) {
 // getProposedIndex returns the last entry, which at a leader can follow its log.
 func (c *consensus) getProposedIndex() uint64 { return c.Log.Last().Index + uint64(len(c.held)) }
 
-// PrefersTentativeEntry reports whether this node leads, and an entry with Proposal.ReferencedCreators would commit
-// sooner than one that follows a question to a sibling.
-func (r *Replicator) PrefersTentativeEntry() bool {
+// MayProposeTentative reports whether this node leads, and takes an entry with Proposal.ReferencedCreators.
+func (r *Replicator) MayProposeTentative() bool {
 	finalized, _ := r.options.Log.GetFinalized()
 	fast := r.batcher.getFastFollower()
 	return r.consensus.isLeader() && finalized >= protocol.V5 &&
-		r.options.Executor.TickCount() >= r.consensus.askFirstEndTick &&
-		fast != nil &&
-		fast.isAdmitted &&
-		fast.link.RoundTrip() > r.consensus.writeLatency
+		r.options.Executor.TickCount() >= r.consensus.askFirstEndTick && fast != nil && fast.isAdmitted
 }
 
 // offerHeldEntries queues them for each follower that has been sent the whole log.
@@ -96,19 +93,32 @@ func (c *consensus) queueHeld(peer *sibling, previousIndex uint64, entries ...*r
 	})
 }
 
-// releaseHeldEntries proposes the entries that a follower's response acknowledges, and those up to the next tentative one.
-// The library drops them during a transfer of leadership, and the response is then lowered to its log.
-func (c *consensus) releaseHeldEntries(response *raftpb.Message) error {
-	if len(c.held) == 0 || response.GetReject() || response.GetTerm() != c.term {
-		return nil
-	}
-	for len(c.held) > 0 && (len(c.held[0].creators) == 0 || c.held[0].GetIndex() <= response.GetIndex()) &&
+// releaseHeldEntries proposes the entries of term up to index, which a follower has accepted, and those up to the next
+// tentative one. The library drops them during a transfer of leadership.
+func (c *consensus) releaseHeldEntries(term, index uint64) error {
+	for term == c.term && len(c.held) > 0 && (len(c.held[0].creators) == 0 || c.held[0].GetIndex() <= index) &&
 		c.raft.Propose(c.held[0].GetData()) == nil {
 		c.held = slices.Delete(c.held, 0, 1)
 	}
-	err := c.processReady()
+	return c.processReady()
+}
+
+// handleHeldAcknowledgement precedes the library, which must see no response beyond its log.
+func (c *consensus) handleHeldAcknowledgement(response *raftpb.Message) error {
+	if len(c.held) == 0 || response.GetReject() || response.GetTerm() != c.term {
+		return nil
+	}
+	err := c.releaseHeldEntries(c.term, response.GetIndex())
 	response.Index = new(min(response.GetIndex(), c.Log.Last().Index))
 	return err
+}
+
+// sendClearance lets the leader's fsync run beside this follower's, if the log has taken the entries of message.
+func (c *consensus) sendClearance(leader *sibling, message *raftpb.Message) {
+	last := raftlog.Position{Term: message.GetTerm(), Index: getLastIndex(message)}
+	if c.Log.Last() == last && !c.isWriteShort(leader) {
+		leader.send(&clusterwire.AppendClearance{Term: last.Term, Index: last.Index})
+	}
 }
 
 // refuseIfBarred reports whether this follower must drop message.

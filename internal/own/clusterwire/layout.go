@@ -60,6 +60,7 @@ var prototypes = []Message{
 	&StagedContent{}, &StagingReceipt{}, &StagedAppend{},
 	&ProposalRefusal{}, &AppendRefusal{},
 	&PathProbe{},
+	&AppendClearance{},
 }
 
 const version4TypeCount = 32
@@ -217,7 +218,8 @@ func (m *StagedAppend) code(c *binenc.Codec) {
 	binenc.CodeList(c, &m.ReferencedCreators, maxPeerCount, func(id *block.MemberID) { c.CodeArray(id[:]) })
 }
 
-func (m *AppendRefusal) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.Index) }
+func (m *AppendRefusal) code(c *binenc.Codec)   { codeCounters(c, &m.Term, &m.Index) }
+func (m *AppendClearance) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.Index) }
 
 func (m *Proposal) code(c *binenc.Codec) {
 	codeCounters(c, &m.Term)

@@ -161,6 +161,9 @@ type StagedAppend struct {
 // AppendRefusal states that the sender has dropped the StagedAppend of Term whose last entry has Index.
 type AppendRefusal struct{ Term, Index uint64 }
 
+// AppendClearance states that the sender has accepted the entries of Term up to Index, which need not be durable yet.
+type AppendClearance struct{ Term, Index uint64 }
+
 // Proposal asks the leader of Term to append a request of the sender.
 type Proposal struct {
 	Term uint64

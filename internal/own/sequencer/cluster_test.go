@@ -60,10 +60,11 @@ type cluster struct {
 	// keyBytes is the price of a signing key, of 1<<40 bytes of room.
 	keyBytes int64
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
-	acknowledged map[block.ID][]byte
-	frameCount   int
-	onFrame      func(frame []byte)
-	pushedIDs    []block.ID
+	acknowledged        map[block.ID][]byte
+	frameCount          int
+	onFrame             func(frame []byte)
+	pushedIDs           []block.ID
+	holderNotifications []func()
 	// getAddedDelay, unless it is nil, returns what a frame takes beyond siblingDelay.
 	getAddedDelay func(from, to network.Peer) time.Duration
 	// siblingDelay is the one-way delay of a link.
@@ -254,6 +255,18 @@ func (n *node) storeRange(signed *block.HashedRange) {
 			n.cluster.Fatalf("store blocks %d to %d: %v", signed.First, signed.Last(), err)
 		}
 	}
+	n.cluster.notifyOfHolders()
+}
+
+func (n *node) NotifyOfHolders(notify func()) {
+	n.cluster.holderNotifications = append(n.cluster.holderNotifications, notify)
+}
+
+func (c *cluster) notifyOfHolders() {
+	for _, notify := range c.holderNotifications {
+		notify()
+	}
+	c.holderNotifications = nil
 }
 
 func (n *node) fetchPublished() {

@@ -33,7 +33,7 @@ type clusterNode interface {
 	AdmitForwarding(isOverlapping bool) bool
 	Propose(proposal cluster.Proposal) (isProposed bool, _ error)
 	GetProposed() (index uint64, heldBytes int)
-	PrefersTentativeEntry() bool
+	MayProposeTentative() bool
 	StageContent(parts [][]byte) (id uint64)
 	IsStaged(id uint64) bool
 	DiscardStaged(id uint64)

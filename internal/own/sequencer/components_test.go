@@ -100,6 +100,7 @@ func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 
 func (f *fixture) SelectWithoutSecondHolder(ids []block.ID) []block.ID { return ids }
 
+func (f *fixture) NotifyOfHolders(func())                                {}
 func (f *fixture) IsCatchingUp() bool                                    { return f.isCatchingUp }
 func (f *fixture) RecoverFromOneSibling(int)                             {}
 func (f *fixture) ResumeRecovery()                                       {}
@@ -261,7 +262,10 @@ func TestPointerCheckerNeedsTwoHoldersOrThreeDenials(t *testing.T) {
 					),
 				)
 			}
-			f.clock.RunFor(2 * maxPointerWait)
+			for range 2 * maxPointerWait / cluster.TickInterval {
+				f.clock.RunFor(cluster.TickInterval)
+				f.requireNoError(p.reviewQueries())
+			}
 			if len(results) != 1 || !errors.Is(results[0], testCase.expected) {
 				t.Errorf("results are %v, expected %v", results, testCase.expected)
 			}

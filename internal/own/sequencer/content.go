@@ -6,14 +6,8 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/own/ownchain"
-	"github.com/salvora/blocklace/internal/own/recovery"
 )
-
-// maxPendingErasures refuses erasures while the disk cannot keep up, which
-// bounds the time until an acknowledged one has left it.
-const maxPendingErasures = 1 << 14
 
 // ReadContent returns the record of an own block. It reflects every append and
 // erasure that was acknowledged before the call.
@@ -168,118 +162,6 @@ func awaitOwnBlocks(
 		return nil
 	}
 	return run()
-}
-
-// EraseRecords destroys the terms, the payloads and their salts of own blocks, and
-// records that in empty blocks of the chain, or only in the log if the member is
-// barred. Once it succeeds, no read or backup returns them, and each running node
-// overwrites them within seconds. An unknown ID fails the whole call; a block
-// without available content does not count in erasedCount; see CheckLostErasures.
-func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err error)) {
-	onError := func(err error) { done(0, err) }
-	if len(ids) > MaxBatchRecords {
-		onError(fmt.Errorf("%w: %d IDs exceed the limit of %d", ErrInvalid, len(ids), MaxBatchRecords))
-		return
-	}
-	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), block.ID.Compare))
-	s.startOperation(len(ids)*128, onError, func(request *operation) error {
-		if count := s.chain.Log().PendingOverwriteCount(); count > maxPendingErasures {
-			request.refuse(fmt.Sprintf("%d erasures are not yet on disk", count))
-			return nil
-		}
-		propose := func() error { return s.proposeErasure(request, ids, nil, done) }
-		return awaitOwnBlocks(s.appender.node, s.chain, request, ids, propose)
-	})
-}
-
-func (s *Sequencer) proposeErasure(
-	request *operation,
-	ids []block.ID,
-	keySecret *block.Salt,
-	done func(int, error),
-) error {
-	items, costBytes, err := s.createErasureItems(ids, keySecret)
-	if errors.Is(err, errKeySecretRequired) {
-		return s.withKeySecret(request, func(secret *block.Salt) error {
-			return s.proposeErasure(request, ids, secret, done)
-		})
-	}
-	if err != nil {
-		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, keySecret, done) })
-	}
-	roomBytes := s.graph.GetQuotaRoom().ErasureBytes
-	if costBytes > roomBytes {
-		request.fail(fmt.Errorf("%w: the erasure's blocks take %d bytes of it, and one request may now take %d; "+
-			"erase fewer records, or wait for its refill", ErrQuotaExhausted, costBytes, roomBytes))
-		return nil
-	}
-	if !s.appender.reservations.reserve(request, costBytes, roomBytes) {
-		return nil
-	}
-	finish := func(outcomes []ownchain.Outcome) error {
-		erasedCount := 0
-		for _, outcome := range outcomes {
-			erasedCount += outcome.ErasedCount
-			if outcome.Err != nil {
-				request.fail(fmt.Errorf("%w: %w", ErrInvalid, outcome.Err))
-			}
-		}
-		if request.finish() {
-			done(erasedCount, nil)
-		}
-		return nil
-	}
-	if len(items) == 0 {
-		return finish(nil)
-	}
-	s.proposer.propose(request, ownchain.Proposal{Items: items}, finish)
-	return nil
-}
-
-func (s *Sequencer) createErasureItems(
-	ids []block.ID,
-	keySecret *block.Salt,
-) (items [][]byte, costBytes int64, _ error) {
-	var tags []block.Tag
-	var sequences, lostSequences []uint64
-	for _, id := range ids {
-		if err := s.checkOwnBlock(id); err != nil {
-			return nil, 0, err
-		}
-		item, state, err := s.chain.ReadItem(id.Sequence)
-		if err != nil {
-			return nil, 0, err
-		}
-		if state == ContentAvailable {
-			tags = append(tags, block.ErasureTag(item.Metadata.Salt, id.Sequence))
-			sequences = append(sequences, id.Sequence)
-		} else if state == ContentLost {
-			lostSequences = append(lostSequences, id.Sequence)
-		}
-	}
-	if len(lostSequences) > 0 {
-		secrets, err := s.listLostErasureSecrets(keySecret)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, sequence := range lostSequences {
-			for _, secret := range secrets {
-				// An erasure's block that names no sequence would look adopted.
-				tags, sequences = append(tags, recovery.ComputeLostErasureTag(secret, sequence)), append(sequences, sequence)
-			}
-		}
-	}
-	for start := 0; start < len(tags); start += block.MaxTags {
-		end := min(start+block.MaxTags, len(tags))
-		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: slices.Compact(sequences[start:end])}
-		if !s.confirmer.IsBarred() {
-			item.Kind = ownchain.ItemEmpty
-			item.Header = block.Header{Empty: true, Tags: tags[start:end]}
-			costBytes += quota.EstimateBlockCost(0, end-start)
-		}
-		items = append(items, item.Encode())
-	}
-	return items, costBytes, nil
 }
 
 // needsNoSignature reports whether proposal is the erasure of a barred member, or concerns no block.

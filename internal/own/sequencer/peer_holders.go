@@ -30,7 +30,7 @@ func (p *pointerChecker) askPeers() {
 	var targets []peerTarget
 	for _, serial := range slices.Sorted(maps.Keys(p.queries)) {
 		query := p.queries[serial]
-		if p.executor.Now().Sub(query.startedAt) < peerQueryDelay {
+		if query.startedAt.IsZero() || p.executor.Now().Sub(query.startedAt) < peerQueryDelay {
 			continue
 		}
 		for i := range query.IDs {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// The delay between the questions of a pointerQuery doubles within these bounds.
+	// The least time between the questions of a pointerQuery doubles within these bounds.
 	minPointerDelay = 4 * time.Millisecond
 	maxPointerDelay = 100 * time.Millisecond
 	// maxPointerWait ends a query for a block that has no second holder, or is still spreading.
@@ -23,7 +24,8 @@ const (
 
 // pointerChecker finds out whether referenced blocks of other members have a second holder: a sibling, or most peers.
 // The chain points to no others: one lost disk could leave it with a predecessor that nobody holds. It asks a sibling
-// about each reference, for the standing of the creator and for blocks that this node lacks.
+// about each reference, for the standing of the creator and for blocks that this node lacks. An undecided query continues
+// when a node has stored blocks, and at each tick.
 // See journal/second-holder.md.
 type pointerChecker struct {
 	selfIndex int
@@ -34,6 +36,8 @@ type pointerChecker struct {
 
 	queries    map[uint64]*pointerQuery
 	lastSerial uint64
+	// isNotificationDue is set from a call of Graph.NotifyOfHolders until its review.
+	isNotificationDue bool
 	// archiveJobCount counts the running jobs of lookUpArchivedBlocks.
 	archiveJobCount int
 	// linkEpochs count the openings and closings of each sibling's link. A serial is valid on one link only.
@@ -45,11 +49,13 @@ type pointerQuery struct {
 	holders []holderSet // of each ID
 	// answered has a bit per node index for the current question, and everAnswered for any.
 	answered, everAnswered uint8
-	delay                  time.Duration
-	startedAt              time.Time
-	cancelRepeat           func()
-	isRepeated             bool
-	done                   func(errs []error) error
+	// No question precedes nextQuestionAt, which is delay after the last.
+	delay                     time.Duration
+	startedAt, nextQuestionAt time.Time
+	// cancelHedge, unless it is nil, ends the timer that repeats the first question to both siblings.
+	cancelHedge func()
+	isLookingUp bool
+	done        func(errs []error) error
 }
 
 // checkReferences calls done with nil for each ID that has a second holder, and whose creator neither this node nor one
@@ -62,43 +68,70 @@ func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error)
 		delay:        minPointerDelay,
 		done:         done,
 	}
+	p.queries[query.Serial] = query
+	return p.continueQuery(query)
+}
+
+func (p *pointerChecker) reviewQueries() error {
+	if len(p.queries) == 0 {
+		return nil
+	}
+	serials := slices.Sorted(maps.Keys(p.queries))
+	continueAt := func(index int) error { return p.continueQuery(p.queries[serials[index]]) }
+	return p.executor.ForEach(len(serials), continueAt, func() error { return nil })
+}
+
+// continueQuery accepts a nil or finished query.
+func (p *pointerChecker) continueQuery(query *pointerQuery) error {
+	if query == nil || p.queries[query.Serial] == nil || query.isLookingUp {
+		return nil
+	}
+	if !p.isNotificationDue {
+		p.isNotificationDue = true
+		p.graph.NotifyOfHolders(func() {
+			p.executor.Post(func() error {
+				p.isNotificationDue = false
+				return p.reviewQueries()
+			})
+		})
+	}
+	if !slices.ContainsFunc(query.holders, func(holders holderSet) bool { return holders.nodes&(1<<p.selfIndex) == 0 }) {
+		return p.askSiblings(query, slices.Repeat([]bool{true}, len(query.IDs)))
+	}
+	query.isLookingUp = true
 	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
-		query.startedAt = p.executor.Now()
-		p.queries[query.Serial] = query
+		query.isLookingUp = false
 		return p.askSiblings(query, areDurable)
 	})
 }
 
-func (p *pointerChecker) repeatQuery(query *pointerQuery) error {
-	if p.queries[query.Serial] == nil {
-		return nil
-	}
-	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error { return p.askSiblings(query, areDurable) })
-}
-
-// askSiblings starts a question with this node's own answer.
+// askSiblings takes this node's own answer, and starts a question if one is needed and due.
 func (p *pointerChecker) askSiblings(query *pointerQuery, areDurable []bool) error {
 	if p.queries[query.Serial] == nil {
 		return nil
 	}
-	query.answered = 0
+	now, isFirst := p.executor.Now(), query.startedAt.IsZero()
+	if isFirst {
+		query.startedAt = now
+	}
 	query.recordAnswer(p.selfIndex, areDurable)
 	p.recordConfirmations(query, areDurable)
-	if p.areAllDecided(query) || p.executor.Now().Sub(query.startedAt) > maxPointerWait {
+	if p.areAllDecided(query) || now.Sub(query.startedAt) > maxPointerWait {
 		return p.finish(query)
 	}
-	// A block that is durable here needs one more holder, so the other sibling is asked only if that is late.
+	if now.Before(query.nextQuestionAt) || p.awaitsOnlyPushes(query, areDurable) {
+		return nil
+	}
 	fastIndex, hedgeDelay := p.node.SelectFastSibling()
-	switch {
-	case p.awaitsOnlyPushes(query, areDurable):
-	case fastIndex != cluster.NoNode && !query.isRepeated && !slices.Contains(areDurable, false):
+	query.answered, query.nextQuestionAt = 1<<p.selfIndex, now.Add(max(query.delay, hedgeDelay))
+	query.delay = min(2*query.delay, maxPointerDelay)
+	// A block that is durable here needs one more holder, so the other sibling is asked only if that is late.
+	if isFirst && fastIndex != cluster.NoNode && !slices.Contains(areDurable, false) {
 		p.node.Send(fastIndex, &query.PointerQuery)
-	default:
+		query.cancelHedge = p.executor.Schedule(query.nextQuestionAt.Sub(now), func() error { return p.continueQuery(query) })
+	} else {
 		p.node.Broadcast(&query.PointerQuery)
 	}
-	delay := max(query.delay, hedgeDelay)
-	query.cancelRepeat = p.executor.Schedule(delay, func() error { return p.repeatQuery(query) })
-	query.delay, query.isRepeated = min(2*delay, maxPointerDelay), true
 	return nil
 }
 
@@ -228,8 +261,8 @@ func (p *pointerChecker) finishIfDecided(query *pointerQuery) error {
 
 func (p *pointerChecker) finish(query *pointerQuery) error {
 	delete(p.queries, query.Serial)
-	if query.cancelRepeat != nil {
-		query.cancelRepeat()
+	if query.cancelHedge != nil {
+		query.cancelHedge()
 	}
 	errs := make([]error, len(query.IDs))
 	for i, id := range query.IDs {

@@ -61,7 +61,11 @@ type pendingProposal struct {
 	// standing, if it has creators, must pass at a sibling.
 	standing standingCheck
 	// order is Batch.Order.
-	order    uint64
+	order uint64
+	// isDeferrable lets a proposal at the leader wait for the entry of another.
+	isDeferrable bool
+	// onlyTerm, unless it is 0, is the term of this node as the leader outside which the proposal fails.
+	onlyTerm uint64
 	outcomes []ownchain.Outcome
 	done     func([]ownchain.Outcome) error
 }
@@ -70,10 +74,11 @@ func (p *pendingProposal) isAbandoned() bool { return p.operation.IsFinished() }
 
 type queuedProposal struct {
 	*ownchain.Proposal
-	originIndex int
-	size        int
-	tick        uint64
-	isAdoption  bool
+	originIndex  int
+	size         int
+	tick         uint64
+	isAdoption   bool
+	isDeferrable bool
 	// order, unless it is 0, is equal for the proposals that must not pass each other.
 	order uint64
 	// creators are those of the standingCheck of a request at the leader.
@@ -122,6 +127,11 @@ func (p *proposer) submit() {
 		p.sent[0] = nil
 		p.sent = p.sent[1:]
 	}
+	for _, pending := range p.unsent {
+		if pending.onlyTerm != 0 && pending.onlyTerm != p.node.Term() {
+			pending.operation.fail(ErrLeaderChanged)
+		}
+	}
 	p.unsent = slices.DeleteFunc(p.unsent, (*pendingProposal).isAbandoned)
 	// A proposal of an earlier term may have to be sent again, and no later one may pass it.
 	if p.node.LeaderIndex() == cluster.NoNode || len(p.sent) > 0 && p.sent[0].term < p.node.Term() {
@@ -142,7 +152,7 @@ func (p *proposer) submit() {
 		if p.node.IsLeader() {
 			p.enqueue(queuedProposal{
 				Proposal: new(pending.Proposal), originIndex: p.selfIndex, isAdoption: pending.isAdoption, order: pending.order,
-				creators: pending.standing.creators,
+				creators: pending.standing.creators, isDeferrable: pending.isDeferrable,
 			})
 		} else {
 			p.forward(pending)
@@ -303,12 +313,14 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 	} else if i := slices.IndexFunc(p.queue, queuedProposal.needsOwnEntry); i >= 0 {
 		eligible, size.IsClosed = p.queue[:max(i, 1)], true
 	}
+	size.IsDeferrable = true
 	for _, queued := range eligible {
 		if size.ByteCount >= cluster.FullEntryBytes {
 			break
 		}
 		size.RequestCount++
 		size.ByteCount += queued.size
+		size.IsDeferrable = size.IsDeferrable && queued.isDeferrable
 	}
 	return eligible[:size.RequestCount], size
 }

@@ -16,6 +16,10 @@ const (
 // startSites starts nodes that are siteRoundTrip apart, and whose fsyncs take siteSyncTime.
 func (c *cluster) startSites() {
 	c.siblingDelay = siteRoundTrip / 2
+	c.startWithSyncTime()
+}
+
+func (c *cluster) startWithSyncTime() {
 	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
 	c.startAll()
 	c.waitUntilReady()

@@ -73,6 +73,8 @@ type Graph interface {
 	SelectTips(limit int, recordsOnly bool) []block.ID
 	// SelectWithoutSecondHolder returns those of the node's durable blocks that no sibling is known to hold.
 	SelectWithoutSecondHolder(ids []block.ID) []block.ID
+	// NotifyOfHolders calls notify once, when this node or a sibling next has stored blocks.
+	NotifyOfHolders(notify func())
 }
 
 // Keyring holds the node's signing keys. Its methods are safe for concurrent use.
@@ -328,6 +330,9 @@ func (s *Sequencer) handleTick() error {
 	s.agreement.tick()
 	s.proposer.tick()
 	s.appender.reservations.tick()
+	if err := s.pointers.reviewQueries(); err != nil {
+		return err
+	}
 	s.pointers.askPeers()
 	s.publisher.tick()
 	s.tips.witnessRecords()

@@ -14,8 +14,12 @@ import (
 	"github.com/salvora/blocklace/internal/own/signer"
 )
 
-// receiptsPerJob spreads the signatures of a large batch over the cores.
-const receiptsPerJob = 16
+const (
+	// receiptsPerJob spreads the signatures of a large batch over the cores.
+	receiptsPerJob = 16
+	// maxLoopReceipts take about 0.5 ms. Jobs would end sooner only on idle cores, and send a packet each.
+	maxLoopReceipts = 40
+)
 
 // keySelector finds the key of an own block in the node's keyring.
 type keySelector struct {
@@ -123,7 +127,7 @@ func isCheap(batches []*appendBatch) bool {
 	receiptCount := 0
 	for _, batch := range batches {
 		receiptCount += batch.signatureCount
-		if receiptCount > receiptsPerJob || batch.mayBlock() {
+		if receiptCount > maxLoopReceipts || batch.mayBlock() {
 			return false
 		}
 	}

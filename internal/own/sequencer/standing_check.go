@@ -55,7 +55,7 @@ func (p *pointerChecker) lacksOnlyStanding(id block.ID) bool {
 }
 
 func (p *proposer) canSiblingCheckStanding() bool {
-	return p.canLeaderCheckStanding() || p.node.PrefersTentativeEntry()
+	return p.canLeaderCheckStanding() || p.node.MayProposeTentative()
 }
 
 func (p *proposer) canLeaderCheckStanding() bool {

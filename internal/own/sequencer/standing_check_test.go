@@ -152,3 +152,52 @@ func TestReferenceAtTheLeaderOutlastsATransferThatFails(t *testing.T) {
 		t.Errorf("term is %d, expected %d", leader.Status().Term, term)
 	}
 }
+
+// startNeighbors starts nodes whose fsyncs take longer than their round trip.
+func (c *cluster) startNeighbors() (roundTrip time.Duration) {
+	c.siblingDelay = siteSyncTime / 10
+	c.startWithSyncTime()
+	return 2 * c.siblingDelay
+}
+
+func TestRecordsWithAndWithoutReferencesShareOneFsync(t *testing.T) {
+	c := newCluster(t, 1)
+	roundTrip := c.startNeighbors()
+	newRequest, leader := c.pushForeignBlock(), c.findLeader()
+	c.clock.RunFor(time.Second)
+	start, earlierCount := c.clock.Elapsed(), leader.Status().Counters.SyncCount
+	var finishedAt []time.Duration
+	done := func(results []sequencer.AppendResult) {
+		c.checkError(results[0].Err, nil)
+		finishedAt = append(finishedAt, c.clock.Elapsed())
+	}
+	leader.AppendBatches([]sequencer.Batch{
+		{Requests: []sequencer.AppendRequest{c.newRequest()}, Done: done},
+		{Requests: []sequencer.AppendRequest{newRequest()}, Done: done},
+	})
+	c.waitUntil("both receipts", func() bool { return len(finishedAt) == 2 })
+	elapsed, syncCount := finishedAt[1]-start, leader.Status().Counters.SyncCount-earlierCount
+	if expected := 2*roundTrip + siteSyncTime*3/2; elapsed > expected || syncCount != 1 {
+		t.Errorf("the appends took %v and %d fsyncs, expected at most %v and one", elapsed, syncCount, expected)
+	}
+}
+
+func TestReferenceContinuesAsSoonAsItsBlockHasASecondHolder(t *testing.T) {
+	for storedAfter := 20 * time.Millisecond; storedAfter < 400*time.Millisecond; storedAfter += 37 * time.Millisecond {
+		c := newCluster(t, 1)
+		c.startNeighbors()
+		leader, follower, _ := c.getRoles()
+		foreign := c.consortium.Members[1].NewChain().Extend(1)
+		follower.storeRange(foreign)
+		request := c.newRequest()
+		request.References = []block.ID{foreign.LastID()}
+		results := leader.startAppend(request)
+		c.clock.RunFor(storedAfter)
+		leader.storeRange(foreign)
+		storedAt := c.clock.Elapsed()
+		c.checkError(c.waitForResults(results)[0].Err, nil)
+		if elapsed := c.clock.Elapsed() - storedAt; elapsed > 3*siteSyncTime {
+			t.Errorf("the append took %v after a wait of %v, expected at most %v", elapsed, storedAfter, 3*siteSyncTime)
+		}
+	}
+}

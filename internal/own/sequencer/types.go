@@ -35,6 +35,8 @@ var (
 	ErrQuotaExhausted = errors.New("the storage quota is exhausted")
 	// ErrNotSubmitted accompanies an error that has ended an append before any of its records reached the log.
 	ErrNotSubmitted = errors.New("the write was not submitted")
+	// ErrLeaderChanged means that an erasure of PrepareErasure has lost its basis. Nothing was written.
+	ErrLeaderChanged = errors.New("the leader has changed since the erasure was prepared")
 	// ErrInvalid means that a request is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid request")
 	// ErrKeyConflict means that an idempotency key was used with other content.
