@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // The pages that one call of Scrub reads. Free pages get more, since they are the ones that can hold a deleted value.
@@ -39,6 +40,7 @@ func (f *File) ZeroFreePages() error {
 		if f.pages.states[page] != pageStale {
 			continue
 		}
+		yield.ToPoller()
 		// The file does not grow, so this succeeds on a full disk.
 		offset := int64(page) * pageBytes
 		if _, err := f.file.WriteAt(zeroPage[:min(pageBytes, info.Size()-offset)], offset); err != nil {

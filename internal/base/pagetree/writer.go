@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 const (
@@ -59,6 +60,7 @@ func (w *treeWriter) writeEntries(dst []entry, height byte, entries []entry) []e
 		if count < len(entries) {
 			count = countFitting(entries, height, splitBytes)
 		}
+		yield.ToPoller()
 		data := encodeNode(height, entries[:count])
 		at := w.pages.allocate(len(data) / pageBytes)
 		at.checksum, w.written = checksum.Compute(data), append(w.written, at)

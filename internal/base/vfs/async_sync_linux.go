@@ -14,6 +14,7 @@ import (
 
 // Values of linux/aio_abi.h.
 const (
+	commandRead     = 0
 	commandSync     = 2
 	commandSyncData = 3
 	flagEventFd     = 1
@@ -28,7 +29,9 @@ type controlBlock struct {
 	command         uint16
 	_               int16
 	descriptor      uint32
-	_               [32]byte
+	buffer, length  uint64
+	offset          int64
+	_               [8]byte
 	flags, resultFd uint32
 }
 
@@ -39,7 +42,7 @@ type completionEvent struct {
 	_      int64
 }
 
-// syncContext runs one fsync at a time through Linux AIO, and waits for it in the network poller.
+// syncContext runs one fsync or read at a time through Linux AIO, and waits for it in the network poller.
 type syncContext struct {
 	id       uintptr
 	notifier syscall.RawConn // of the eventfd request.resultFd
@@ -65,7 +68,7 @@ func newSyncContext() *syncContext {
 		return nil
 	}
 	c, file := &syncContext{}, os.NewFile(uintptr(descriptor), "eventfd")
-	c.request.flags, c.request.resultFd, c.requests[0] = flagEventFd, uint32(descriptor), &c.request
+	c.request.resultFd, c.requests[0] = uint32(descriptor), &c.request
 	if c.notifier, err = file.SyscallConn(); err == nil {
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.id)), 0); errno == 0 {
 			return c
@@ -78,38 +81,53 @@ func newSyncContext() *syncContext {
 // trySyncAsynchronously syncs the file of a process with one P, which a blocking call would hold until the runtime's
 // monitor thread takes it away. If isSubmitted is false, the caller must make the blocking call.
 func (f hostFile) trySyncAsynchronously(isDataOnly bool) (isSubmitted bool, err error) {
+	request := controlBlock{command: commandSync}
+	if isDataOnly {
+		request.command = commandSyncData
+	}
+	_, isSubmitted, err = f.tryRequest(request)
+	return isSubmitted, err
+}
+
+// tryReadAsynchronously is trySyncAsynchronously for one read after BypassPageCache. dst must not be empty.
+func (f hostFile) tryReadAsynchronously(dst []byte, offset int64) (count int, isSubmitted bool, err error) {
+	var pinner runtime.Pinner
+	pinner.Pin(&dst[0])
+	defer pinner.Unpin()
+	address := uint64(uintptr(unsafe.Pointer(&dst[0])))
+	return f.tryRequest(controlBlock{command: commandRead, buffer: address, length: uint64(len(dst)), offset: offset})
+}
+
+func (f hostFile) tryRequest(request controlBlock) (result int, isSubmitted bool, err error) {
 	if runtime.GOMAXPROCS(0) > 1 {
-		return false, nil
+		return 0, false, nil
 	}
 	select {
 	case c := <-getIdleContexts():
-		c.request.command, c.request.descriptor = commandSync, uint32(f.Fd())
-		if isDataOnly {
-			c.request.command = commandSyncData
-		}
+		request.descriptor, request.flags, request.resultFd = uint32(f.Fd()), flagEventFd, c.request.resultFd
+		c.request = request
 		if isSubmitted, err = c.run(); err != nil {
-			return isSubmitted, err // The context is dropped, because its completion could be taken for a later one's.
+			return 0, isSubmitted, err // The context is dropped, because its completion could be taken for a later one's.
 		}
 		runtime.KeepAlive(f.File)
-		if isSubmitted && c.event.result < 0 {
-			err = syscall.Errno(-c.event.result)
+		if result = int(c.event.result); isSubmitted && result < 0 {
+			result, err = 0, syscall.Errno(-result)
 		}
 		getIdleContexts() <- c
-		return isSubmitted, err
+		return result, isSubmitted, err
 	default:
-		return false, nil
+		return 0, false, nil
 	}
 }
 
-// run submits the request and waits for its event. Neither system call blocks.
+// run submits the request and waits for its event.
 func (c *syncContext) run() (isSubmitted bool, err error) {
 	var errno syscall.Errno
 	var noTimeout unix.Timespec
 	// The poller is edge-triggered and reports each increment of the eventfd, so the counter need not be read.
 	err = c.notifier.Read(func(uintptr) (isDone bool) {
 		if !isSubmitted {
-			count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.requests)))
-			isSubmitted = count == 1
+			isSubmitted = c.submit() == 1
 			return !isSubmitted
 		}
 		var count uintptr
@@ -123,4 +141,14 @@ func (c *syncContext) run() (isSubmitted bool, err error) {
 		err = os.NewSyscallError("io_getevents", errno)
 	}
 	return isSubmitted, err
+}
+
+// submit returns the number of submitted requests. Only that of a read can block, as for the file's dirty pages.
+func (c *syncContext) submit() (count uintptr) {
+	if c.request.command == commandRead {
+		count, _, _ = unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.requests)))
+	} else {
+		count, _, _ = unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.requests)))
+	}
+	return count
 }

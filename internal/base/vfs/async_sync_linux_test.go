@@ -3,6 +3,8 @@
 package vfs
 
 import (
+	"bytes"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -56,5 +58,38 @@ func TestSyncOfOnePReportsErrors(t *testing.T) {
 	}
 	if device.Close(); device.Sync() == nil {
 		t.Error("Sync of a closed file succeeded")
+	}
+}
+
+func TestDirectReadOfOnePLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const blockBytes = 4 << 10
+	path, expected := filepath.Join(t.TempDir(), "log"), make([]byte, 2*blockBytes+100)
+	rand.Read(expected)
+	if err := os.WriteFile(path, expected, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file, err := Default.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if BypassPageCache(file); len(getIdleContexts()) == 0 || !file.(hostFile).isDirect() {
+		t.Skip("the kernel refuses AIO, or the file system O_DIRECT")
+	}
+	buffer, hasRun := NewAlignedBuffer(2*blockBytes), make(chan struct{})
+	go close(hasRun)
+	if count, err := file.ReadAt(buffer, 0); err != nil || !bytes.Equal(buffer[:count], expected[:len(buffer)]) {
+		t.Errorf("a read of two blocks returns %d bytes and %v, or other bytes", count, err)
+	}
+	select {
+	case <-hasRun:
+	default:
+		t.Error("no other goroutine has run during the read")
+	}
+	if count, err := file.ReadAt(buffer, blockBytes); err == nil || !bytes.Equal(buffer[:count], expected[blockBytes:]) {
+		t.Errorf("a read past the end returns %d bytes and %v, or other bytes", count, err)
+	}
+	if file.Close(); directCount.Load() != 0 {
+		t.Errorf("%d files count as direct after the close", directCount.Load())
 	}
 }

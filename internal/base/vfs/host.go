@@ -15,14 +15,18 @@ const fileMode = 0o600
 
 type hostFS struct{}
 
-type hostFile struct{ *os.File }
+type hostFile struct {
+	*os.File
+	// descriptor is Fd, which must not run beside Close.
+	descriptor uintptr
+}
 
 func openHostFile(name string, flags int) (File, error) {
 	file, err := os.OpenFile(name, flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
-	return hostFile{file}, nil
+	return hostFile{file, file.Fd()}, nil
 }
 
 func (f hostFile) Sync() error {

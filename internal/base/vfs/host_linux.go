@@ -30,7 +30,11 @@ func DisableReadahead(file File) {
 // and buffers must then be aligned to 4 KiB.
 func BypassPageCache(file File) {
 	if descriptor := file.Fd(); descriptor != InvalidFd {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+		if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err == nil {
+			if _, wasRecorded := directDescriptors.Swap(descriptor, nil); !wasRecorded {
+				directCount.Add(1)
+			}
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -71,6 +72,7 @@ func (c *Chain) beginBlockFlush(stamp uint64, captured *state) func() error {
 	return func() error {
 		next := erasureCensus{previous.file, captured.head.Sequence, slices.Clone(previous.pageCounts)}
 		for _, page := range pages {
+			yield.ToPoller()
 			// The new erasures would make up for a lost one.
 			if err := previous.verify(page*blockPageSlots, page*blockPageSlots); err != nil {
 				return err
@@ -79,6 +81,7 @@ func (c *Chain) beginBlockFlush(stamp uint64, captured *state) func() error {
 		}
 		err := flush()
 		for i := 0; err == nil && i < len(pages); i++ {
+			yield.ToPoller()
 			next.pageCounts[pages[i]], err = next.countErased(pages[i])
 		}
 		captured.erasedPageCounts = next.pageCounts

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -127,6 +128,7 @@ func (s *Scrub) checkEntries(lastIndex uint64, cursor *slotCursor) error {
 	entries, err := s.chain.log.ListStoredEntries(s.index+1, int(min(lastIndex-s.index, s.scaleLimit(scrubStepCount))))
 	reader := &windowReader{log: s.chain.log}
 	for i := 0; err == nil && i < len(entries) && s.hasBudget(reader); i++ {
+		yield.ToPoller()
 		err = s.checkEntry(reader, entries[i], cursor)
 		s.index, s.entrySequence = s.index+1, cursor.sequence-1
 	}
@@ -157,6 +159,7 @@ func (s *Scrub) checkErasedRegions() (err error) {
 func (s *Scrub) checkContents(cursor *slotCursor) error {
 	cursor.lastSequence = min(cursor.lastSequence, s.sequence+s.scaleLimit(scrubStepCount))
 	for reader := (&windowReader{log: s.chain.log}); cursor.hasSlot() && s.hasBudget(reader); cursor.advance() {
+		yield.ToPoller()
 		slot, err := cursor.readSlot()
 		if err != nil {
 			return err

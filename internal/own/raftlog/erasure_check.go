@@ -172,7 +172,7 @@ func (s *zeroScanner) findNonzeroEnd(offset, end int64) (nonzeroEnd int64, _ err
 			s.start = offset / sparse.BlockBytes * sparse.BlockBytes
 			s.end = min((end+sparse.BlockBytes-1)/sparse.BlockBytes*sparse.BlockBytes, s.start+scanBufferBytes)
 			blocks := s.buffer[:s.end-s.start]
-			yield.BeforeBlockingCall() // A check has up to thousands of reads.
+			yield.ToPoller()
 			count, err := s.file.ReadAt(blocks, s.start)
 			// A partial block is the end of the file too. ReadAt continues after it, which some file systems refuse.
 			if err != nil && !errors.Is(err, io.EOF) && count%sparse.BlockBytes == 0 {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // ErrCorrupt reports a slot that fails its checksum or is missing.
@@ -171,6 +172,7 @@ func (f *File) Verify(first, end uint64) error {
 	chunkSlots := min(end-min(first, end), uint64(chunkBytes/f.SlotBytes))
 	slots := make([]byte, int(chunkSlots)*f.SlotBytes)
 	for ; first < end; first += chunkSlots {
+		yield.ToPoller()
 		if err := f.Read(first, slots[:int(min(end-first, chunkSlots))*f.SlotBytes]); err != nil {
 			return err
 		}

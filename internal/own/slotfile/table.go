@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // chunkBytes bounds one read or write of consecutive slots.
@@ -97,6 +99,7 @@ func (t *Table) BeginFlush(stamp, lastIndex uint64) func() error {
 				return err
 			}
 			run = run[:0]
+			yield.ToPoller()
 		}
 		return t.Sync(stamp)
 	}
