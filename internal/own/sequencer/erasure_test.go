@@ -17,7 +17,10 @@ func (n *node) prepareErasure(ids ...block.ID) sequencer.PreparedErasure {
 }
 
 func (n *node) markDisclosed(id block.ID) {
-	n.cluster.checkError(n.cluster.waitForError(func(done func(error)) { n.MarkDisclosed([]uint64{id.Sequence}, done) }), nil)
+	n.cluster.checkError(
+		n.cluster.waitForError(func(done func(error)) { n.MarkDisclosed([]uint64{id.Sequence}, done) }),
+		nil,
+	)
 }
 
 func TestPreparedErasureTakesOneRoundTrip(t *testing.T) {
