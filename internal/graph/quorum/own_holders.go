@@ -24,6 +24,9 @@ type ownHolders struct {
 	// target is an earlier head, which stays until it is confirmed. Under load, no peer ever holds the current one.
 	target  block.ID
 	askedAt time.Time
+	// lastHolder is the peer that has confirmed the last block, and peerPosition the turn of the others.
+	lastHolder   block.MemberID
+	peerPosition int
 }
 
 // IsHeldByPeer reports whether two nodes of another organization hold id, a durable own block, so that it survives a
@@ -60,13 +63,31 @@ func (h *ownHolders) askPeers(requested ...block.ID) {
 	h.askedAt = now
 	ids := append(requested, h.target)
 	query := wire.HolderQuery{Blocks: ids, NeedsSecondHolder: true}
-	h.queries.sendQuery(query, func(_ block.MemberID, areDurable []bool) {
+	peers := h.queries.links.peers
+	if len(requested) == 0 {
+		peers = h.selectHeartbeatPeers()
+	}
+	h.queries.sendQuery(query, peers, func(peer block.MemberID, areDurable []bool) {
 		for index, id := range ids {
-			if areDurable[index] {
+			if areDurable[index] && id.Sequence > h.confirmed.Sequence {
+				h.lastHolder = peer
 				h.recordConfirmed(id)
 			}
 		}
 	})
+}
+
+// selectHeartbeatPeers returns the last holder and the next peer in turn. Queries of all peers would be a third of the
+// packets on quiet links.
+func (h *ownHolders) selectHeartbeatPeers() (selected []*Link) {
+	peers := h.queries.links.peers
+	h.peerPosition++
+	for index, peer := range peers {
+		if index == h.peerPosition%len(peers) || peer.Link.Peer().Member == h.lastHolder {
+			selected = append(selected, peer)
+		}
+	}
+	return selected
 }
 
 func (h *ownHolders) recordConfirmed(id block.ID) {

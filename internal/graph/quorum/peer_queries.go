@@ -46,14 +46,14 @@ func (t *Tracker) AskPeers(ids []block.ID, handleAnswer HolderAnswerHandler) {
 
 // AskPeersNow is AskPeers on the loop.
 func (t *Tracker) AskPeersNow(ids []block.ID, handleAnswer HolderAnswerHandler) {
-	t.peerQueries.sendQuery(wire.HolderQuery{Blocks: ids}, handleAnswer)
+	t.peerQueries.sendQuery(wire.HolderQuery{Blocks: ids}, t.links.peers, handleAnswer)
 }
 
-func (q *peerQueries) sendQuery(message wire.HolderQuery, handleAnswer HolderAnswerHandler) {
+func (q *peerQueries) sendQuery(message wire.HolderQuery, peers []*Link, handleAnswer HolderAnswerHandler) {
 	q.lastSerial++
 	serial, query := q.lastSerial, &peerQuery{blockCount: len(message.Blocks), handleAnswer: handleAnswer}
 	message.Serial = serial
-	for _, peer := range q.links.peers {
+	for _, peer := range peers {
 		if member := peer.Link.Peer().Member; !peer.IsClosed() && !peer.IsFull() && !slices.Contains(query.awaited, member) {
 			query.awaited = append(query.awaited, member)
 			wire.Send(peer.Link, &message)
