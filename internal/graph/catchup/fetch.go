@@ -57,6 +57,7 @@ const (
 type fetch struct {
 	id               uint64
 	isOutsideBacklog bool
+	isTailing        bool
 	isHedge          bool       // it started because another fetch delivered too little
 	digest           block.Hash // the source's BarredDigest at the request
 	progressAt       time.Time
@@ -86,7 +87,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	f.FetchCount++
 	f.lastStartAt, source.checkedAt = now, time.Time{}
 	lead := source.neighbor.Lead()
-	isHedge := f.isCoveredByOtherFetch(source, lead)
+	isHedge := source != f.tailed && f.isCoveredByOtherFetch(source, lead)
 	window := f.computeInitialWindow(source, isHedge, now)
 	var onTrial *trial
 	if isHedge && f.needsTrial(source, now) {
@@ -97,6 +98,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		id:               f.FetchCount,
 		isOutsideBacklog: !source.neighbor.IsSibling() && f.isBacklog(lead),
 		isHedge:          isHedge,
+		isTailing:        source == f.tailed,
 		digest:           source.State.BarredDigest,
 		progressAt:       now,
 		window:           window,
@@ -118,7 +120,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
 		request.Limits = f.listLimits(source)
 	}
-	wire.SendBulk(source.link, request)
+	wire.SendBulk(source.link, f.listWithTail(current, request)...)
 	// Each pack has a signature of every creator, so the small ones that the first credit implies would take a slow
 	// node several times as long.
 	if f.options.Table.OwnDelay.IsReadingLate() {
@@ -171,8 +173,8 @@ func (f *Fetcher) listHeld(forked []block.MemberID) []block.ID {
 }
 
 // HandlePack queues a pack. An error means that the source has exceeded its credit.
-func (s *Source) HandlePack(message *wire.Pack) error {
-	current := s.fetch
+func (f *Fetcher) HandlePack(source *Source, message *wire.Pack, now time.Time) error {
+	current := source.fetch
 	if current == nil || current.id != message.FetchID {
 		return nil
 	}
@@ -181,6 +183,9 @@ func (s *Source) HandlePack(message *wire.Pack) error {
 	}
 	current.credit -= computePackCredit(len(message.Data))
 	current.packs = append(current.packs, current.completePack(message.Data))
+	if current.isTailing {
+		f.advanceFetch(source, now) // A tailing node seldom ticks.
+	}
 	return nil
 }
 
@@ -234,7 +239,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		source.fetchedDigest, source.refusedCreators = current.digest, nil
 		f.endFetch(source, now)
 	case source.getIdleTime(now) > fetchTimeout, !f.advanceTrial(source, now), f.mustYield(current),
-		!current.isHedge && f.isAcrossChain(source):
+		!current.isHedge && !current.isTailing && f.isAcrossChain(source):
 		f.endFetch(source, now)
 	}
 }
@@ -304,10 +309,15 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		current.window += credit - received.credit
 		current.isUseful, current.progressAt = true, now
 		current.storedPackCount++
-	} else if f.isOtherSourceDelivering(source) {
+		if source == f.tailed {
+			f.tailedAt = now
+		}
+	} else if !current.isTailing && f.isOtherSourceDelivering(source) {
 		return false // a concurrent fetch is ahead of this one
 	}
-	f.grantCredit(source, credit)
+	if !current.hasEnded {
+		wire.Send(source.link, f.listWithTail(current, f.addCredit(source, credit))...)
+	}
 	return true
 }
 
@@ -331,10 +341,14 @@ func (f *Fetcher) checkPackError(source *Source, err error) bool {
 }
 
 func (f *Fetcher) grantCredit(source *Source, credit int64) {
-	current := source.fetch
-	if current.hasEnded {
-		return
+	if !source.fetch.hasEnded {
+		wire.Send(source.link, f.addCredit(source, credit))
 	}
+}
+
+// addCredit returns the message that tells the source.
+func (f *Fetcher) addCredit(source *Source, credit int64) *wire.FetchCredit {
+	current := source.fetch
 	current.credit += credit
 	packCount := int64(packsPerWindow)
 	if f.options.Table.Congestion.IsCongested(f.options.Loop.Now()) {
@@ -344,12 +358,10 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	if f.options.Table.OwnDelay.IsReadingLate() {
 		packBytes = max(packBytes, min(2*current.window, slowNodePackBytes))
 	}
-	wire.Send(source.link, &wire.FetchCredit{
+	return &wire.FetchCredit{
 		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(packBytes),
-
 		IsRenewal: source.neighbor.Lead() >= backlogBlockCount,
-	})
-
+	}
 }
 
 // computeWindow returns the window after a useful pack of packBytes.

@@ -125,7 +125,11 @@ type Fetcher struct {
 	budget  *timebudget.Budget
 	sources []*Source
 	// pipeline has the sources of consecutive intervals of a backlog.
-	pipeline      []*Source
+	pipeline []*Source
+	// tailed and tailInterval are the arguments of Tail. tailedAt is when that source was chosen, or last delivered.
+	tailedAt      time.Time
+	tailed        *Source
+	tailInterval  time.Duration
 	lastStartAt   time.Time
 	pausedUntil   time.Time
 	lastTrialAt   time.Time
@@ -168,6 +172,9 @@ func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Sour
 func (f *Fetcher) RemoveSource(source *Source) {
 	f.leavePipeline(source, f.options.Loop.Now())
 	source.dropFetch()
+	if source == f.tailed {
+		f.tailed = nil
+	}
 	f.sources = slices.DeleteFunc(f.sources, func(other *Source) bool { return other == source })
 }
 
@@ -183,10 +190,11 @@ func (f *Fetcher) IsFetchingBacklog() bool {
 	)
 }
 
-// FindActiveSource returns the peer of a running fetch.
+// FindActiveSource returns the peer of a running fetch. A tailing one counts only during a backlog.
 func (f *Fetcher) FindActiveSource() (peer network.Peer, isActive bool) {
 	for _, source := range f.sources {
-		if source.fetch != nil && !source.fetch.isWaiting() {
+		if source.fetch != nil && !source.fetch.isWaiting() &&
+			(!source.fetch.isTailing || f.options.Table.Backlog.HasBacklog()) {
 			return source.link.Peer(), true
 		}
 	}
@@ -220,6 +228,7 @@ func (f *Fetcher) DescribeFetches() (fetches routing.Fetches) {
 // it must be called again soon.
 func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 	var ready []*Source
+	f.advanceTailing(now)
 	for _, source := range f.sources {
 		if source.fetch != nil {
 			f.advanceFetch(source, now)
@@ -348,6 +357,8 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 		switch {
 		case other.fetch == nil:
 			return false
+		case other.fetch.isTailing:
+			return !f.hasOtherBranches(source) // No lead shows whether those arrive.
 		case other.neighbor.IsSibling():
 			// A sibling that is catching up keeps its response open, even if it has next to nothing to send.
 			return !f.isBacklog(lead) || other.isFetchingForUs() || other.neighbor.Lead() > lead/2

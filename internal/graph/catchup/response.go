@@ -33,6 +33,9 @@ type response struct {
 	selectionError error
 	selectedAt     time.Time // when the last selection started
 
+	// tail is nil unless the fetch is a tailing one.
+	tail *tailResponse
+
 	// scanner belongs to the selection job while that runs. It is nil before the first.
 	scanner *blockstore.Scanner
 }

@@ -46,7 +46,7 @@ func computePackCredit(packBytes int) int64 { return int64(max(packBytes, minPac
 // safe for concurrent use.
 type Server struct {
 	loop               eventloop.Loop
-	view               blockstore.View
+	view, durable      blockstore.View
 	settings           roster.Settings
 	logger             *slog.Logger
 	jobCount, jobLimit int
@@ -65,14 +65,14 @@ type Server struct {
 // NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
 func NewServer(
 	loop eventloop.Loop,
-	view blockstore.View,
+	store *blockstore.Store,
 	settings roster.Settings,
 	jobLimit int,
 	logger *slog.Logger,
 ) *Server {
 	return &Server{
-		loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger, startedAt: loop.Now(),
-		isSelecting: map[network.Link]bool{},
+		loop: loop, view: store.Committed(), durable: store.Durable(), settings: settings, jobLimit: jobLimit, logger: logger,
+		startedAt: loop.Now(), isSelecting: map[network.Link]bool{},
 	}
 }
 
@@ -188,6 +188,9 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 	if s.isSelecting[current.link] {
 		return false
 	}
+	if current.isBetweenRounds() {
+		return s.awaitsRound(current)
+	}
 	if errors.Is(current.selectionError, io.EOF) && !current.request.IsMainOnly &&
 		(s.isFetchingBacklog || current.selectedAt.Sub(s.lastPackAt) < followPeriod) {
 		if s.loop.Now().Sub(current.selectedAt) < followInterval && s.lastPackAt.Before(current.selectedAt) {
@@ -236,6 +239,9 @@ func (r *response) sendFrames(clock uint64) error {
 			r.link.SendBulk(first.frames[0].data)
 			if first.frames[0].endsPack {
 				wire.SendBulk(r.link, &wire.Clock{Milliseconds: clock, IsBulk: true})
+				if r.tail != nil {
+					r.tail.unstoredCount++
+				}
 			}
 			first.frames[0], first.frames = packFrame{}, first.frames[1:]
 		}

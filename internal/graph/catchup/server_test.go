@@ -77,7 +77,7 @@ func newTestServer(t *testing.T, networkID block.Hash, settings roster.Settings)
 	s := &testServer{Scheduler: scheduler.New(1), store: openStore(t, networkID)}
 	loop := s.NewLoop()
 	loop.MaxJobDelay = 5 * time.Millisecond
-	s.Server = NewServer(loop, s.store.Committed(), settings, 3, slog.New(slog.DiscardHandler))
+	s.Server = NewServer(loop, s.store, settings, 3, slog.New(slog.DiscardHandler))
 	s.Repeat(10*time.Millisecond, func() { s.Serve() })
 	return s
 }
@@ -282,7 +282,7 @@ func TestFetchThatEndsAtACorruptRecordDoesNotCoverTheBarredMembers(t *testing.T)
 		if isCorrupt {
 			disk.ZeroRange("graph/00000001.log", 4<<10, 4<<10)
 		}
-		s.Server = NewServer(s.NewLoop(), store.Committed(), members.Roster.Settings(), 3, slog.New(slog.DiscardHandler))
+		s.Server = NewServer(s.NewLoop(), store, members.Roster.Settings(), 3, slog.New(slog.DiscardHandler))
 		link := s.startFetch(1 << 24)
 		if !s.RunUntil(time.Minute, func() bool { return link.hasEnded }) {
 			t.Fatal("the response has not ended")

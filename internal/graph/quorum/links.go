@@ -25,8 +25,9 @@ type LinkOptions struct {
 	Outbox
 	Neighbor *routing.Neighbor
 	Exchange *membership.Exchange
-	// State is always the neighbor's last one.
-	State *wire.State
+	// State and Pace are always the neighbor's last ones, and SentPace the last that it was sent.
+	State          *wire.State
+	Pace, SentPace *wire.Pace
 }
 
 // Link is the Tracker's state of one link.

@@ -14,8 +14,8 @@ import (
 const (
 	// maxEvidenceCount bounds the pushed heads that a lagging node keeps per creator and sibling.
 	maxEvidenceCount = 64
-	// fullLinkPushInterval is the least time between two pushes on a link whose queue is full.
-	fullLinkPushInterval = 250 * time.Millisecond
+	// slowPushInterval is the least time between two pushes on a link whose queue is full, or that has a tailing node at an end.
+	slowPushInterval = 250 * time.Millisecond
 )
 
 // pushState describes the DurableHeads of one link.
@@ -55,6 +55,12 @@ func (h *holders) pushHeads(isFrameDue bool) {
 	}
 }
 
+// PushHeads sends a sibling the durable heads at once.
+func (t *Tracker) PushHeads(recipient *Link) {
+	t.queueAllHeads(recipient)
+	recipient.Flush()
+}
+
 // isPushUrgent reports whether the heads for recipient are worth a packet of their own. They are not if the third
 // node has pushed them all, and so probably to both. Of three nodes that sync in turn, the last thus sends none.
 func (h *holders) isPushUrgent(recipient *Link) bool {
@@ -69,7 +75,9 @@ func (h *holders) isPushUrgent(recipient *Link) bool {
 
 // queueHeads adds the heads that have become durable since the last call to the sibling's next frame.
 func (h *holders) queueHeads(recipient *Link) {
-	if !recipient.IsFull() || h.options.Loop.Now().Sub(recipient.pushes.sentAt).Abs() >= fullLinkPushInterval {
+	isSlow := recipient.IsFull() || recipient.Pace.IsTailing ||
+		recipient.SentPace.IsTailing && !recipient.pushes.hasWaiters
+	if !isSlow || h.options.Loop.Now().Sub(recipient.pushes.sentAt).Abs() >= slowPushInterval {
 		h.queueAllHeads(recipient)
 	}
 }
@@ -89,6 +97,9 @@ func (h *holders) queueAllHeads(recipient *Link) (isComplete bool) {
 	now := h.options.Loop.Now()
 	state.sentVersion, state.sentAt = version, now
 	message := wire.DurableHeads{Heads: heads, HasWaiters: isRecentDemand(h.demandedAt.Load(), now)}
+	if third := h.links.findThird(recipient); recipient.Pace.IsTailing && third != nil && !third.Pace.IsTailing {
+		message.HasWaiters = message.HasWaiters && !h.links.isCounted(third) // The third node is far earlier.
+	}
 	for _, creator := range h.durable.ListForked() {
 		if slices.ContainsFunc(heads, func(head block.ID) bool { return head.Creator == creator }) {
 			message.Forked = append(message.Forked, creator)

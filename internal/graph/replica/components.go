@@ -23,7 +23,7 @@ func (r *Replica) createComponents() {
 		space: r.options.Space, stages: r.options.Stages, yield: r.pacing.yieldUnlessBusy,
 		onAppend: r.handleAppend, onFailure: r.fail, isRecovered: func() bool { return r.IsRecovered() },
 	}
-	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)
+	r.server = catchup.NewServer(loop, store, settings, r.options.PackJobLimit, logger)
 	packs := &packReceiver{
 		ingester: r.ingester, registry: r.registry, gate: r.gate, forks: r.forks, barred: &r.barred, server: r.server,
 		isStopped: r.isStopped,
@@ -43,6 +43,7 @@ func (r *Replica) createComponents() {
 		Logger: logger,
 	})
 	r.targets.fetcher = r.fetcher
+	r.tailer = tailer{logger: logger, links: r.links, pacing: &r.pacing, table: r.table, fetcher: r.fetcher}
 	r.syncer = &syncer{
 		loop: loop, store: store, stages: r.options.Stages, onSync: r.handleSync, onFailure: r.fail,
 	}

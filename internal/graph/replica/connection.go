@@ -45,6 +45,8 @@ type connection struct {
 	pace        paceLink
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
+	// tailingFailedAt is when a tailing fetch from the neighbor was last found idle.
+	tailingFailedAt time.Time
 
 	// pendingSequence ends the ranges of the neighbor's organization that the gate held when the link opened. It is 0
 	// once they have left the gate.

@@ -19,7 +19,7 @@ const ownRangesPerStep = 64
 func (r *Replica) Publish(signed block.Range) {
 	r.post(func() {
 		for _, open := range r.links.open {
-			if open.neighbor.IsSibling() && !open.IsFull() {
+			if open.neighbor.IsSibling() && !open.IsFull() && !open.isTailing() {
 				open.Send(&wire.Range{Range: signed})
 			}
 		}

@@ -23,6 +23,8 @@ const (
 	// delayWindow is the time constant of the processing delay.
 	delayWindow    = 2 * time.Second
 	maxStallWeight = 1.0 / 8
+	// One stall adds at most 16 ms to the recent delay.
+	recentDelayWindow, maxRecentStall = 600 * time.Millisecond, 100 * time.Millisecond
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
 	unloadedDelay = 8 * time.Millisecond
 )
@@ -36,17 +38,25 @@ type pacing struct {
 	meshPace                   wire.Pace     // without TickMilliseconds
 	workDuration               time.Duration // of a tick, smoothed
 	endedAt                    time.Time
+	// recentDelay is the processing delay over recentDelayWindow.
+	recentDelay time.Duration
 
 	// processingDelay is the mean time from when a tick is due until it ends, without its wait for the siblings.
 	// The mean is weighted by time, so a stall counts for all the ranges that it delays.
 	processingDelay              atomic.Int64
 	publishInterval, publishHold atomic.Int64
-	isCatchingUp                 atomic.Bool
+	isCatchingUp, isTailing      atomic.Bool
 }
 
 // GetProcessingDelay is the node's measure of load: how long it has recently taken to handle a range, beyond the wait
-// for the next tick. Routes, leadership and background work all follow it.
-func (r *Replica) GetProcessingDelay() time.Duration { return r.pacing.getDelay() }
+// for the next tick. Routes, leadership and background work all follow it. A tailing node counts as saturated, since
+// more work would make it so.
+func (r *Replica) GetProcessingDelay() time.Duration {
+	if r.pacing.isTailing.Load() {
+		return max(r.pacing.getDelay(), tailingDelay)
+	}
+	return r.pacing.getDelay()
+}
 
 // IsCatchingUp reports that the node is well behind a sibling or most of its peers. No single peer can feign that.
 func (r *Replica) IsCatchingUp() bool { return r.pacing.isCatchingUp.Load() }
@@ -105,7 +115,15 @@ func (p *pacing) yieldUnlessBusy() {
 // isSlow reports that the node is short of CPU time, and that its ticks are already late.
 func (p *pacing) isSlow() bool { return p.getDelay() >= p.baseInterval }
 
+// isShortOfTime reports that several recent ticks were late or long, or that one took nearly half a second.
+func (p *pacing) isShortOfTime() bool {
+	return p.recentDelay >= tailingDelay || p.getDelay() >= 2*tailingDelay
+}
+
 func (p *pacing) getInterval() time.Duration {
+	if p.isTailing.Load() {
+		return tailingTickInterval
+	}
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
 	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.
 	return min(max(stretched, p.tickInterval+p.tickInterval/10), maxStretch*p.baseInterval)
@@ -125,6 +143,8 @@ func (p *pacing) recordTick(lateness, work time.Duration, rangeCount uint64, now
 		// One pause must not pass for a slow machine, whose repairs are deferred.
 		weight = min(weight, maxStallWeight)
 	}
+	recentWeight := min(now.Sub(p.endedAt).Abs(), maxRecentStall).Seconds() / recentDelayWindow.Seconds()
+	p.recentDelay += time.Duration(recentWeight * float64(min(sample, maxRecentStall)-p.recentDelay))
 	p.endedAt = now
 	p.processingDelay.Store(int64(delay + time.Duration(weight*float64(sample-delay))))
 }

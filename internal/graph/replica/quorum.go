@@ -18,14 +18,15 @@ func (r *Replica) GetMemory() quorum.Memory { return r.quorum.GetMemory() }
 func (r *Replica) addQuorumLink(opened *connection) {
 	opened.quorum = r.quorum.AddLink(quorum.LinkOptions{
 		Link: opened.link, Outbox: quorumOutbox{opened}, Neighbor: opened.neighbor, Exchange: opened.exchange,
-		State: &opened.source.State,
+		State: &opened.source.State, Pace: &opened.pace.received, SentPace: &opened.pace.sent,
 	})
 }
 
 // handleSync follows each fsync of the store.
 func (r *Replica) handleSync() {
 	r.hasChanged = true
-	r.quorum.HandleSync(r.ticker.isContinuous)
+	r.quorum.HandleSync(r.ticker.isContinuous || r.pacing.isTailing.Load())
+	r.startRounds()
 	r.ticker.endSyncWait()
 }
 

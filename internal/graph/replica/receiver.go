@@ -143,6 +143,9 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		// After a stall within this step, now would lower the link's base transit time, and so feign a queue.
 		return sender.neighbor.Handle(message, r.loop.Now())
 	case *wire.Pace:
+		if message.IsTailing != sender.isTailing() {
+			sender.nextAdvertisement = time.Time{}
+		}
 		sender.pace.received = *message
 	case *wire.Balances:
 		r.handleBalances(sender, message)
@@ -162,12 +165,14 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		r.server.HandleCredit(sender.link, message)
 	case *wire.FetchCut:
 		r.server.HandleCut(sender.link, message)
+	case *wire.FetchTail:
+		r.server.HandleTail(sender.link, message)
 	case *wire.FetchBoundary:
 		sender.source.HandleBoundary(message)
 	case *wire.FetchCancel:
 		r.server.HandleCancel(sender.link, message)
 	case *wire.Pack:
-		return sender.source.HandlePack(message)
+		return r.fetcher.HandlePack(sender.source, message, now)
 	case *wire.PackFragment:
 		return sender.source.HandleFragment(message, now)
 	case *wire.FetchEnd:

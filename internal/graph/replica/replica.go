@@ -96,6 +96,7 @@ type Replica struct {
 	peers     peerSet
 	ticker    ticker
 	pacing    pacing
+	tailer    tailer
 	heldLinks heldLinks
 
 	// The components belong to the loop, except for the methods that say otherwise.

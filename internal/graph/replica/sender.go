@@ -15,8 +15,8 @@ import (
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
-// standbyAdvertiseInterval applies to a standby link without subscriptions.
-const standbyAdvertiseInterval = time.Second
+// quietAdvertiseInterval applies to a link without subscriptions that is a standby link, or has a tailing node at an end.
+const quietAdvertiseInterval = time.Second
 
 // sender collects what the components have for each link, and writes it as one frame.
 type sender struct {
@@ -74,7 +74,7 @@ func (s *sender) skipsTick(recipient *connection, tick *tickState, now time.Time
 // sendTick ends a tick's frame. It tells the neighbor when to expect the next, so that it notices a stall.
 func (s *sender) sendTick(recipient *connection, tick *tickState) {
 	neighbor := recipient.neighbor
-	isDue := tick.isContinuous && (neighbor.IsSibling() || neighbor.IsSubscriber())
+	isDue := tick.isContinuous && (neighbor.IsSibling() && !recipient.isTailing() || neighbor.IsSubscriber())
 	if !isDue && !recipient.expectsTick {
 		return
 	}
@@ -121,10 +121,7 @@ func (s *sender) advertise(recipient *connection, hasUnsentDocuments bool, now t
 	if !hasStateChanged && !isReportDue && now.Before(recipient.nextAdvertisement) {
 		return
 	}
-	interval := advertiseInterval
-	if recipient.link.IsStandby() && !neighbor.IsSubscriber() && neighbor.CountSubscriptions() == 0 {
-		interval = standbyAdvertiseInterval
-	}
+	interval := s.getAdvertiseInterval(recipient)
 	s.pacing.sendPace(recipient)
 	hasSent := neighbor.Advertise(routingStore{s.view})
 	if hasSent {
@@ -140,6 +137,14 @@ func (s *sender) advertise(recipient *connection, hasUnsentDocuments bool, now t
 		recipient.Send(recipient.sentState)
 	}
 	s.quorum.QueueProbes(recipient.quorum, recipient.sentState, hasUnsentDocuments, now)
+}
+
+func (s *sender) getAdvertiseInterval(recipient *connection) time.Duration {
+	mayBeQuiet := recipient.link.IsStandby() || recipient.isTailing() || s.pacing.isTailing.Load()
+	if mayBeQuiet && !recipient.neighbor.IsSubscriber() && recipient.neighbor.CountSubscriptions() == 0 {
+		return quietAdvertiseInterval
+	}
+	return advertiseInterval
 }
 
 // hasEarlierPendingRanges reports whether the gate still holds ranges of the recipient's organization from before the
@@ -179,7 +184,7 @@ func (s *sender) sendBalances(recipient *connection, now time.Time) {
 	elapsed := now.Sub(sent.sentAt).Abs()
 	isOwnChanged := current.ownSequence > sent.ownSequence || s.quotas.IsNearOwnLimit()
 	// The leader may have no link to a peer, and refills only while it knows that one takes the own blocks.
-	if current.allowanceVersion != sent.allowanceVersion || isOwnChanged && elapsed >= advertiseInterval ||
+	if current.allowanceVersion != sent.allowanceVersion || isOwnChanged && elapsed >= s.getAdvertiseInterval(recipient) ||
 		elapsed >= heartbeatInterval && s.quotas.IsOwnAccountInUse() {
 		*sent = current
 		recipient.Send(s.quotas.GetBalances())

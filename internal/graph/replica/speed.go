@@ -108,7 +108,7 @@ func (p *pacing) followNeighbors(links []*connection) {
 	p.tickInterval = p.getOwnInterval()
 	p.meshPace = wire.Pace{RangeRate: p.speed.rangeRate}
 	for _, open := range links {
-		if open.isNearbySibling() {
+		if open.isNearbySibling() && !open.isTailing() {
 			p.tickInterval = max(p.tickInterval, p.getLinkInterval(open))
 		}
 		// A rate that its node has raised would circulate for ever, but its distance grows with each link. A standby link
@@ -146,7 +146,9 @@ func (p *pacing) sendPace(recipient *connection) {
 	current, interval := p.meshPace, p.tickInterval
 	if recipient.neighbor.IsSibling() {
 		interval = p.getOwnInterval() // Siblings would otherwise keep each other at an interval that none needs.
+		current.DelayMilliseconds = uint64(min(p.getDelay().Milliseconds(), wire.MaxTickMilliseconds))
 	}
+	current.IsTailing = p.isTailing.Load()
 	current.TickMilliseconds = uint64(min(interval.Milliseconds(), wire.MaxTickMilliseconds))
 	if recipient.link.IsStandby() {
 		current.RangeRate, current.Distance = 0, 0

@@ -30,6 +30,9 @@ func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
 	r.targets.requestSponsoredTargets(now)
 	isBusy = !r.ingester.isPaused() && r.fetcher.Advance(now)
 	r.server.SetFetchingBacklog(r.fetcher.IsFetchingBacklog())
+	if !r.syncer.hasUnsyncedBlocks && !r.syncer.isSyncing { // Otherwise the end of the next fsync is the better time.
+		r.startRounds()
+	}
 	return r.server.Serve() || isBusy || r.gate.IsDrainIncomplete()
 }
 
@@ -67,6 +70,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	fetches := r.fetcher.DescribeFetches()
 	r.table.Backlog.SetFetches(fetches)
 	r.table.OwnDelay.Set(r.pacing.getRouteDelay(), isLagging)
+	r.tailer.update(r.ticker.isContinuous || r.table.Backlog.IsLiveSuspended(), r.ingester.isPaused(), now)
 	r.table.SelectParents(now)
 	r.pacing.update(r.links.open, r.table, now)
 	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:

@@ -68,6 +68,8 @@ type ticker struct {
 	streak   int
 	rangesAt time.Time
 	movedAt  time.Time // when a publication last moved the tick
+	// wasTailing makes a node that stops tailing tick continuously at once. Its stalls could prevent a streak.
+	wasTailing bool
 	// workDuration is the time spent in the current tick, without the wait.
 	workDuration time.Duration
 	// isExtraPosted means that an extra step, outside the organization's ticks, will read on.
@@ -76,6 +78,12 @@ type ticker struct {
 }
 
 func (t *ticker) recordActivity(hasRanges bool, interval time.Duration, now time.Time) {
+	if isTailing := t.pacing.isTailing.Load(); isTailing || t.wasTailing {
+		t.isContinuous, t.wasTailing, t.rangesAt = !isTailing, isTailing, now
+		return
+	}
+	// A stall is no sign of an idle mesh, and only continuous ticks measure the next ones.
+	t.rangesAt = t.rangesAt.Add(t.lateness)
 	idle := now.Sub(t.rangesAt)
 	if !hasRanges {
 		t.isContinuous = t.isContinuous && idle.Abs() < continuousTickCount*interval
@@ -229,6 +237,9 @@ func (t *ticker) finishTick(startedAt time.Time) {
 	}
 	now := t.loop.Now()
 	t.pacing.recordTick(t.lateness, t.workDuration+now.Sub(startedAt), t.ingester.takeAdmittedCount(), now)
+	if t.pacing.isShortOfTime() {
+		t.host.maintainRoutes(now) // The next tick would be longer still, unless the node is tailing by then.
+	}
 	t.trigger.SetInterval(t.pacing.getInterval())
 	t.workDuration, t.idleSince = 0, now
 	t.scheduleNextStep(isBusy)

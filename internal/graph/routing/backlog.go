@@ -22,6 +22,7 @@ type Backlog struct {
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
 	fetches         Fetches
+	isTailing       bool
 	inflow          packInflow
 	starvation      starvation
 }
@@ -50,6 +51,11 @@ func (b *Backlog) IsLiveSuspended() bool { return b.isLiveSuspended }
 // sibling's: they would take every block a second time.
 func (b *Backlog) SetFetches(fetches Fetches) { b.fetches = fetches }
 
+// SetTailing reports that the node takes all blocks in packs from a sibling.
+func (b *Backlog) SetTailing(isTailing bool) {
+	b.isTailing, b.table.OwnDelay.isTailing = isTailing, isTailing
+}
+
 // getToleratedLead returns the live gap, plus what a slow node probably has in its own and its siblings' queues. Merged
 // ranges cost it no more than packs, which would repeat them.
 func (b *Backlog) getToleratedLead() uint64 {
@@ -70,8 +76,8 @@ func (b *Backlog) update(now time.Time) {
 	if !isChainInTransfer {
 		b.table.Congestion.update(now)
 	}
-	isOverloaded := b.IsStarved() || isFarBehind || b.table.Congestion.IsCongested(now) || b.IsReceivingBacklog(now) ||
-		b.fetches.IsSiblingReceiving
+	isOverloaded := b.isTailing || b.IsStarved() || isFarBehind || b.table.Congestion.IsCongested(now) ||
+		b.IsReceivingBacklog(now) || b.fetches.IsSiblingReceiving
 	if isOverloaded || b.hasBacklog {
 		b.backlogSeenAt = now
 	}

@@ -115,6 +115,16 @@ func (n *Neighbor) AdvertisedSequences() iter.Seq2[block.MemberID, uint64] {
 // IsSubscriber reports whether the neighbor takes a creator from this node.
 func (n *Neighbor) IsSubscriber() bool { return n.subscriptionCount > 0 }
 
+// HasRoute reports whether the neighbor advertises a route to a creator of another organization.
+func (n *Neighbor) HasRoute() bool {
+	for index := range n.routes {
+		if n.routes[index].distance != wire.Unreachable && n.table.creators[index].id != n.table.self.Member {
+			return true
+		}
+	}
+	return false
+}
+
 // CountSubscriptions returns how many creators the node takes from the neighbor.
 func (n *Neighbor) CountSubscriptions() (count int) {
 	for index := range n.table.creators {

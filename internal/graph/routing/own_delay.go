@@ -13,6 +13,8 @@ const (
 	maxDelayPenalty = 60
 	// laggingPenalty, in milliseconds, exceeds any detour, so a lagging node relays only what has no other path.
 	laggingPenalty = 200
+	// tailingPenalty makes a peer take the organization's own chain over a standby link instead.
+	tailingPenalty = standbyCost + laggingPenalty
 	// entryHandoverDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
 	// entry. Load rises at all three at once, and each would otherwise leave the entry to another.
 	entryHandoverDelay = 300 * time.Millisecond
@@ -21,10 +23,10 @@ const (
 // OwnDelay tracks how much the node itself delays ranges, and derives the penalty that it adds to its distances.
 type OwnDelay struct {
 	// milliseconds is the delay that this node adds beyond an unloaded one.
-	milliseconds int
-	isLagging    bool
-	stalls       stallMeter
-	unreadAt     time.Time
+	milliseconds         int
+	isLagging, isTailing bool
+	stalls               stallMeter
+	unreadAt             time.Time
 	// penalty is getPenalty at the last selection of parents.
 	penalty int
 	// electionPenalty follows getPenalty, but rises only entryHandoverDelay after it did at penaltyRoseAt.
@@ -52,6 +54,9 @@ func (d *OwnDelay) RecordUnread(now time.Time) { d.unreadAt = now }
 func (d *OwnDelay) IsReadingLate() bool { return d.milliseconds > 0 }
 
 func (d *OwnDelay) getPenalty() int {
+	if d.isTailing {
+		return tailingPenalty
+	}
 	if d.isLagging {
 		return maxDelayPenalty + laggingPenalty
 	}

@@ -11,17 +11,24 @@ import (
 )
 
 // Send sends message in a frame of its own, unless the link's version lacks it.
-func Send(link network.Link, message Message) {
-	if frame := Append(nil, link.Version(), message); len(frame) > 0 {
+func Send(link network.Link, messages ...Message) {
+	if frame := encodeFrame(link.Version(), messages); len(frame) > 0 {
 		link.Send(frame)
 	}
 }
 
 // SendBulk is Send on the bulk lane.
-func SendBulk(link network.Link, message Message) {
-	if frame := Append(nil, link.Version(), message); len(frame) > 0 {
+func SendBulk(link network.Link, messages ...Message) {
+	if frame := encodeFrame(link.Version(), messages); len(frame) > 0 {
 		link.SendBulk(frame)
 	}
+}
+
+func encodeFrame(version protocol.Version, messages []Message) (frame []byte) {
+	for _, message := range messages {
+		frame = Append(frame, version, message)
+	}
+	return frame
 }
 
 // Append appends the encoding of message to frame. It appends nothing if version lacks the message.

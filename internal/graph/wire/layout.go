@@ -12,7 +12,7 @@ const (
 	MaxMemberCount = 1 << 14
 	// MaxPaceDistance limits Pace.Distance. It exceeds the diameter of the mesh, counting links between siblings.
 	MaxPaceDistance = 12
-	// MaxTickMilliseconds limits Tick.NextMilliseconds and Pace.TickMilliseconds.
+	// MaxTickMilliseconds limits the times of Tick, Pace and FetchTail.
 	MaxTickMilliseconds = 10_000
 	// maxClockMilliseconds, 34 years, keeps differences of clocks within a time.Duration.
 	maxClockMilliseconds = 1 << 40
@@ -84,6 +84,7 @@ const (
 	typeFetchCut
 	typeFetchBoundary
 	typeHeldCreators
+	typeFetchTail
 )
 
 const lastVersion4Type = typeSecondHolderQuery
@@ -113,6 +114,7 @@ var constructors = [...]func() Message{
 	typeFetchCredit:       func() Message { return new(FetchCredit) },
 	typeFetchCancel:       func() Message { return new(FetchCancel) },
 	typeFetchCut:          func() Message { return new(FetchCut) },
+	typeFetchTail:         func() Message { return new(FetchTail) },
 	typeFetchBoundary:     func() Message { return new(FetchBoundary) },
 	typeHeldCreators:      func() Message { return new(HeldCreators) },
 	typePack:              func() Message { return new(Pack) },
@@ -156,6 +158,7 @@ func (*Document) messageType() byte        { return typeDocument }
 func (*FetchRequest) messageType() byte    { return typeFetchRequest }
 func (*FetchCredit) messageType() byte     { return typeFetchCredit }
 func (*FetchCut) messageType() byte        { return typeFetchCut }
+func (*FetchTail) messageType() byte       { return typeFetchTail }
 func (*FetchBoundary) messageType() byte   { return typeFetchBoundary }
 func (*HeldCreators) messageType() byte    { return typeHeldCreators }
 func (*FetchCancel) messageType() byte     { return typeFetchCancel }
@@ -248,6 +251,8 @@ func (m *Pace) code(c *codec) {
 	c.CodeBounded(&m.TickMilliseconds, MaxTickMilliseconds, "time between frames")
 	c.CodeInteger(&m.RangeRate)
 	c.CodeBounded(&m.Distance, MaxPaceDistance, "distance of the rate")
+	c.CodeBounded(&m.DelayMilliseconds, MaxTickMilliseconds, "processing delay")
+	c.CodeBool(&m.IsTailing)
 }
 
 func (m *Clock) code(c *codec) {
@@ -372,6 +377,11 @@ func (m *FetchCredit) code(c *codec) {
 func (m *FetchCancel) code(c *codec) { c.CodeInteger(&m.FetchID) }
 
 func (m *FetchCut) code(c *codec) { c.CodeInteger(&m.FetchID) }
+
+func (m *FetchTail) code(c *codec) {
+	c.CodeInteger(&m.FetchID)
+	c.CodeBounded(&m.IntervalMilliseconds, MaxTickMilliseconds, "time between selections")
+}
 
 func (m *FetchBoundary) code(c *codec) {
 	c.CodeInteger(&m.FetchID)

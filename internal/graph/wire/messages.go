@@ -121,6 +121,10 @@ type Pace struct {
 	// RangeRate is the lowest number of ranges per second that a node of the mesh is known to take, and Distance the
 	// number of links to that node.
 	RangeRate, Distance uint64
+	// DelayMilliseconds tells a sibling the sender's processing delay. It is zero on links to other organizations.
+	DelayMilliseconds uint64
+	// IsTailing says that the sender takes all blocks from one of its siblings, and wants few frames.
+	IsTailing bool
 }
 
 // Clock accompanies an advertisement or a Tick to a peer, or follows a Pack.
@@ -307,6 +311,14 @@ type FetchCut struct{ FetchID uint64 }
 type FetchBoundary struct {
 	FetchID uint64
 	Heads   []block.ID
+}
+
+// FetchTail follows a sibling's FetchRequest, and keeps that fetch open at the end of the log. Each further one reports
+// a pack as stored.
+type FetchTail struct {
+	FetchID uint64
+	// IntervalMilliseconds is the least time between two selections of new blocks.
+	IntervalMilliseconds uint64
 }
 
 // FetchCancel ends a fetch early.

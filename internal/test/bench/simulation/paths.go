@@ -94,7 +94,8 @@ func (p *pathTable) listPaths(simulated, running int) []path {
 			paths[creator].relayCount = max(0, paths[creator].relayCount-1)
 		}
 		if creator == running {
-			paths[creator].isViaLink, paths[creator].maxLinkDistance = true, unreachable
+			// From that distance on, a standby link is nearer.
+			paths[creator].isViaLink, paths[creator].maxLinkDistance = true, time.Second
 		}
 	}
 	return paths

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/protocol"
+	"github.com/salvora/blocklace/internal/graph/quorum"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// startStalls stops a node for 60 ms of every 80, until the result is called.
+func (m *mesh) startStalls(n *node) (stop func()) {
+	isStopped := false
+	m.Repeat(80*time.Millisecond, func() {
+		if !isStopped {
+			n.loop.SetPaused(true)
+			m.Schedule(60*time.Millisecond, func() { n.loop.SetPaused(false) })
+		}
+	})
+	return func() { isStopped = true }
+}
+
+// runSteadyLoad makes each organization publish every 20 ms. It returns the longest time for which observer has lacked
+// a second holder of a block of the last one.
+func (m *mesh) runSteadyLoad(duration time.Duration, observer *node) (longestLag time.Duration) {
+	const interval = 20 * time.Millisecond
+	last := m.chains[len(m.chains)-1]
+	var sequences []uint64
+	for end := m.Elapsed() + duration; m.Elapsed() < end; {
+		for organization := range m.chains {
+			m.publish(organization, 3)
+		}
+		m.RunFor(interval)
+		observer.GetSharedChanges(quorum.SharedChanges{}) // as a watch does
+		confirmed := observer.GetConfirmedSequence(last.Head().Creator)
+		sequences = slices.DeleteFunc(append(sequences, last.Head().Sequence), func(s uint64) bool { return s <= confirmed })
+		longestLag = max(longestLag, time.Duration(len(sequences))*interval)
+	}
+	return longestLag
+}
+
+// startTailing returns a mesh whose node 2 of organization 0 stalls, and tails a sibling.
+func startTailing(t *testing.T) (m *mesh, slow *node, stopStalls func()) {
+	t.Helper()
+	t.Parallel()
+	m = newMesh(t, 5, 2)
+	slow = m.getNode(0, 2)
+	m.runSteadyLoad(2*time.Second, slow)
+	stopStalls = m.startStalls(slow)
+	if m.runSteadyLoad(time.Second, slow); slow.tailer.source == nil {
+		t.Fatalf("the node does not tail after a second of stalls; its delay is %v", slow.GetProcessingDelay())
+	}
+	return m, slow, stopStalls
+}
+
+func TestStallingNodeTailsASiblingAndReturns(t *testing.T) {
+	m, slow, stopStalls := startTailing(t)
+	m.runSteadyLoad(time.Second, slow)
+	const duration = 4 * time.Second
+	peerFrameCount, before := 0, slow.reporter.collectCounters()
+	m.tap = func(from, to network.Peer, _ []byte) {
+		if from.Member != to.Member && (from == slow.peer || to == slow.peer) {
+			peerFrameCount++
+		}
+	}
+	lag := m.runSteadyLoad(duration, slow)
+	after := slow.reporter.collectCounters()
+	if lag > 250*time.Millisecond {
+		t.Errorf("a block took %v", lag)
+	}
+	// Each of four peers exchanges an advertisement per second, and at most two queries with their answers.
+	if limit := 4 * 6 * int(duration.Seconds()); peerFrameCount > limit {
+		t.Errorf("the peers' links carried %d frames, expected at most %d", peerFrameCount, limit)
+	}
+	committedCount := after.CommittedBlocks - before.CommittedBlocks
+	if count := after.ReceivedBlocks - before.ReceivedBlocks; count > committedCount+15 ||
+		after.Fetches != before.Fetches {
+		t.Errorf(
+			"the node received %d blocks for %d, with %d new fetches",
+			count,
+			committedCount,
+			after.Fetches-before.Fetches,
+		)
+	}
+	if count, rangeCount := after.Signatures-before.Signatures, committedCount/3; 2*count > rangeCount {
+		t.Errorf("the node verified %d signatures for %d ranges, expected at most half", count, rangeCount)
+	}
+
+	stopStalls()
+	if lag := m.runSteadyLoad(6*time.Second, slow); lag > 250*time.Millisecond || slow.table.Backlog.IsLiveSuspended() {
+		t.Errorf("after the stalls, a block took %v and IsLiveSuspended is %t", lag, slow.table.Backlog.IsLiveSuspended())
+	}
+	m.expectConvergence(time.Second)
+}
+
+func TestTailingNodeLeavesASourceThatFails(t *testing.T) {
+	m, slow, _ := startTailing(t)
+	if slow.tailer.source.link.Peer().NodeIndex == 0 {
+		slow.tailer.source.tailingFailedAt = m.Now() // Node 0 publishes.
+		m.runSteadyLoad(sourceBackoff+time.Second, slow)
+	}
+	m.cutPower(m.getNode(0, 1))
+	if lag := m.runSteadyLoad(4*time.Second, slow); lag > 1200*time.Millisecond {
+		t.Errorf("a block took %v after the source's failure", lag)
+	}
+	if source := slow.tailer.source; source == nil || source.link.Peer().NodeIndex != 0 {
+		t.Error("the node does not tail its remaining sibling")
+	}
+}
+
+func TestTailingNodeTakesRangesWhenOnlyItReachesThePeers(t *testing.T) {
+	m, slow, _ := startTailing(t)
+	isCut := func(peer network.Peer) bool { return peer.Member == slow.peer.Member && peer != slow.peer }
+	m.links.Partition(func(from, to network.Peer) bool { return from.Member != to.Member && (isCut(from) || isCut(to)) })
+	if lag := m.runSteadyLoad(6*time.Second, slow); lag > 3*time.Second {
+		t.Errorf("a block took %v as the siblings lost their peers", lag)
+	}
+	if lag := m.runSteadyLoad(4*time.Second, slow); lag > 500*time.Millisecond {
+		t.Errorf("a block took %v afterwards", lag)
+	}
+	m.expectConvergence(time.Second)
+}
+
+func TestTailingNodeGetsTheProofAndBothBranchesOfAFork(t *testing.T) {
+	m, slow, _ := startTailing(t)
+	const offender = 2
+	chain := m.chains[offender]
+	m.chains = slices.Delete(m.chains, offender, offender+1)
+	m.RunFor(100 * time.Millisecond)
+	m.getNode(offender, 0).loop.SetPaused(true)
+	fork := chain.Fork(chain.Head().Sequence)
+	m.inject(m.getNode(offender, 0), 1, encodeRange(chain.Extend(5)))
+	m.inject(m.getNode(offender, 0), 3, encodeRange(fork.Extend(2)))
+	m.getNode(1, 0).Publish(m.chains[1].Extend(1, chain.Head()).Range)
+	m.getNode(3, 0).Publish(m.chains[offender].Extend(1, fork.Head()).Range)
+	for range 150 {
+		m.publish(1, 3)
+		m.RunFor(20 * time.Millisecond)
+	}
+	if len(slow.Evidence()) != 1 || slow.tailer.source == nil {
+		t.Errorf("the node has %d proofs, and isTailing is %t", len(slow.Evidence()), slow.tailer.source != nil)
+	}
+	m.expectExposed(0, []*node{slow}, chain.Head(), fork.Head(), m.chains[offender].Head())
+}
+
+func TestNoNodeTailsASiblingThatIsAsSlowOrOfVersion4(t *testing.T) {
+	for name, prepare := range map[string]func(*mesh){
+		"as slow": func(m *mesh) {
+			m.runSteadyLoad(time.Second, m.nodes[0])
+			for _, n := range m.nodes[:network.NodeCount] {
+				m.startStalls(n)
+				m.runSteadyLoad(20*time.Millisecond, n)
+			}
+		},
+		"version 4": func(m *mesh) {
+			for _, n := range m.nodes[:2] {
+				m.cutPower(n)
+				n.version = protocol.V4
+				m.start(n)
+			}
+			m.RunFor(5 * time.Second)
+			m.startStalls(m.getNode(0, 2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 3, 1)
+			prepare(m)
+			slow := m.getNode(0, 2)
+			m.runSteadyLoad(3*time.Second, slow)
+			fetchCount := slow.fetcher.FetchCount
+			m.runSteadyLoad(2*time.Second, slow)
+			if !slow.pacing.isShortOfTime() || slow.tailer.source != nil || slow.fetcher.FetchCount != fetchCount {
+				t.Errorf("the delay is %v, isTailing is %t, and %d fetches have started",
+					slow.pacing.getDelay(), slow.tailer.source != nil, slow.fetcher.FetchCount-fetchCount)
+			}
+			m.expectConvergence(time.Second)
+		})
+	}
+}
+
+func TestPacksGrowWhileATailingNodeStoresNone(t *testing.T) {
+	m, slow, stopStalls := startTailing(t)
+	stopStalls()
+	m.runSteadyLoad(100*time.Millisecond, slow)
+	slow.loop.SetPaused(true)
+	m.runSteadyLoad(2*time.Second, slow)
+	signatureCount := slow.counters.Signatures
+	slow.loop.SetPaused(false)
+	m.expectExposed(200*time.Millisecond, []*node{slow}, m.getNode(0, 1).store.Durable().MainHeads()...)
+	// Two packs have waited, and a few more follow, each with two ranges of each creator at most.
+	if count, limit := slow.counters.Signatures-signatureCount, uint64(5*2*len(m.chains)); count > limit {
+		t.Errorf("a stall of 2 s took %d signatures, expected at most %d", count, limit)
+	}
+}
