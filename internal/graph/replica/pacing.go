@@ -72,7 +72,8 @@ func (r *Replica) GetPublishHold() time.Duration { return time.Duration(r.pacing
 func (p *pacing) initialize(options *Options, now time.Time) {
 	p.baseInterval = options.FlushInterval
 	p.speed = speedControl{
-		getCPULoad: options.GetCPULoad, ignoresLoad: options.IgnoresLoad, speed: 1, rangeRate: baseRangeRate, measuredAt: now,
+		getCPULoad: options.GetCPULoad, ignoresLoad: options.IgnoresLoad, speed: 1, rangeRate: baseRangeRate,
+		cpuLoad: 1, meshRate: baseRangeRate, measuredAt: now,
 	}
 	if options.GetCPULoad == nil {
 		p.speed.getCPULoad = func() float64 { return 1 }
@@ -83,8 +84,10 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
-	interval := time.Duration(p.publishInterval.Load())
-	p.speed.update(p.getDelay(), interval, p.isCatchingUp.Load() || table.Congestion.HasQueues(now), now)
+	p.speed.update(speedInputs{
+		processingDelay: p.getDelay(), publishInterval: time.Duration(p.publishInterval.Load()),
+		meshRate: p.meshPace.RangeRate, isStrained: p.isCatchingUp.Load() || table.Congestion.HasQueues(now),
+	}, now)
 	p.followNeighbors(links)
 	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate, p.tickInterval))
 }

@@ -24,74 +24,88 @@ const (
 	// maxRangeRateGrowth bounds a node's rate by the one that it has carried: an idle machine says nothing about
 	// what a range costs there.
 	maxRangeRateGrowth = 2
-	// maxPredictedLoad bounds it too. A node's speed rises while a slower node sets the mesh's rate, and would overload
-	// it once that node has recovered.
-	maxPredictedLoad = 1.25
 
 	// maxTicksPerPublication leaves the spare time of a large mesh to its ranges, which then gain far more than ticks.
 	// It holds up to 2/3 of the base interval. A longer tick at a high rate of ranges would count as a processing delay.
 	maxTicksPerPublication = 12
 
 	speedInterval = 500 * time.Millisecond
-	// The speed rises while the machine has CPU time to spare, and the loop is less busy than this.
-	targetLoopShare = 0.4
+	// The load is below 1 while the machine has CPU time to spare, and the loop is less busy than targetLoopShare.
+	targetLoopShare = 0.37
 	// Beyond longPublishInterval, a lower rate delays blocks by far more than a busier loop does, so the target grows
 	// with the square root of the interval, up to maxLoopShare.
 	longPublishInterval = 200 * time.Millisecond
 	maxLoopShare        = 0.6
-	// loopShareWeight is that of the last measurement. Each dip of one node's rate lasts for seconds in the whole mesh,
-	// so a garbage collection or a burst must not cause one.
-	loopShareWeight = 1.0 / 3
+	// Ticks get ahead of the rate of ranges only below targetTickLoad, or they would take the time that ranges need.
+	targetTickLoad = 0.9
+	// sampleWeight is that of the last measurement. A dip of one node's rate lasts for seconds in the whole mesh, so a
+	// garbage collection or a burst must not cause one.
+	sampleWeight = 1.0 / 3
 )
 
-// speedControl sets a node's speed.
+// speedControl sets a node's speed, which is that of its ticks, and the rate of ranges that it takes.
 type speedControl struct {
 	// getCPULoad and ignoresLoad are those of Options.
 	getCPULoad  func() float64
 	ignoresLoad bool
 	speed       float64
 	rangeRate   uint64
-	// loopShare and carriedRate are moving averages.
-	loopShare, carriedRate float64
+	// These are moving averages. meshRate is the rate that the creators were allowed.
+	cpuLoad, loopShare, carriedRate, meshRate float64
 	// work and rangeCount are the totals since measuredAt.
 	measuredAt time.Time
 	work       time.Duration
 	rangeCount uint64
 }
 
-// update adjusts the speed if that is due. isStrained means that the node or its links cannot keep up.
-func (s *speedControl) update(processingDelay, publishInterval time.Duration, isStrained bool, now time.Time) {
+// speedInputs describes the node and the mesh.
+type speedInputs struct {
+	processingDelay, publishInterval time.Duration
+	meshRate                         uint64
+	// isStrained means that the node or its links cannot keep up.
+	isStrained bool
+}
+
+// update adjusts the speed and the rate if that is due.
+func (s *speedControl) update(inputs speedInputs, now time.Time) {
 	elapsed := now.Sub(s.measuredAt).Abs()
 	if elapsed < speedInterval {
 		return
 	}
-	s.loopShare += loopShareWeight * (s.work.Seconds()/elapsed.Seconds() - s.loopShare)
-	s.carriedRate += loopShareWeight * (float64(s.rangeCount)/elapsed.Seconds() - s.carriedRate)
-	load := s.computeLoad(processingDelay, publishInterval)
-	switch {
-	case s.ignoresLoad:
-		s.speed, load = maxSpeed, 0
-	case isStrained:
-		s.speed /= 2
-	case load > 1:
-		s.speed /= load
-	default:
-		s.speed *= 1 + (1-load)/2
-	}
-	s.speed = min(max(s.speed, 1), maxSpeed)
-	provenRate := max(s.carriedRate*min(maxRangeRateGrowth, maxPredictedLoad/load), float64(s.rangeRate)-rangeRateStep)
-	rate := min(s.speed*baseRangeRate, provenRate)
-	s.rangeRate = max(uint64(rate)/rangeRateStep*rangeRateStep, baseRangeRate)
+	cpuLoad, loopShare := s.getCPULoad(), s.work.Seconds()/elapsed.Seconds()
+	s.cpuLoad += sampleWeight * (cpuLoad - s.cpuLoad)
+	s.loopShare += sampleWeight * (loopShare - s.loopShare)
+	s.carriedRate += sampleWeight * (float64(s.rangeCount)/elapsed.Seconds() - s.carriedRate)
+	s.meshRate += sampleWeight * (float64(inputs.meshRate) - s.meshRate)
 	s.measuredAt, s.work, s.rangeCount = now, 0, 0
+
+	// The carried rate varies widely between two measurements where the publish interval is as long as they are.
+	rate := max(maxRangeRateGrowth*s.carriedRate, float64(s.rangeRate)-rangeRateStep)
+	switch tickLoad := inputs.computeLoad(cpuLoad, loopShare) / targetTickLoad; {
+	case s.ignoresLoad:
+		s.speed = maxSpeed
+	case inputs.isStrained:
+		s.speed, rate = s.speed/2, float64(s.rangeRate)/2
+	default:
+		if tickLoad > 1 {
+			s.speed /= tickLoad
+		} else {
+			s.speed *= 1 + (1-tickLoad)/2
+		}
+		// A higher rate takes effect seconds later, so one that were corrected step by step would overshoot.
+		rate = min(rate, s.meshRate/inputs.computeLoad(s.cpuLoad, s.loopShare))
+	}
+	s.rangeRate = uint64(min(max(rate, baseRangeRate), maxSpeed*baseRangeRate)) / rangeRateStep * rangeRateStep
+	s.speed = min(max(s.speed, float64(s.rangeRate)/baseRangeRate), maxSpeed)
 }
 
 // computeLoad returns the use of the scarcest resource, relative to its target.
-func (s *speedControl) computeLoad(processingDelay, publishInterval time.Duration) float64 {
-	scale := math.Sqrt(max(publishInterval.Seconds()/longPublishInterval.Seconds(), 1))
-	load := max(s.getCPULoad(), s.loopShare/min(targetLoopShare*scale, maxLoopShare))
+func (in *speedInputs) computeLoad(cpuLoad, loopShare float64) float64 {
+	scale := math.Sqrt(max(in.publishInterval.Seconds()/longPublishInterval.Seconds(), 1))
+	load := max(cpuLoad, loopShare/min(targetLoopShare*scale, maxLoopShare))
 	// The delay includes a tick's own work, which exceeds unloadedDelay in the long ticks of a large mesh.
-	if toleratedDelay := max(unloadedDelay, publishInterval/maxTicksPerPublication); processingDelay > toleratedDelay {
-		load = max(load, processingDelay.Seconds()/toleratedDelay.Seconds())
+	if tolerated := max(unloadedDelay, in.publishInterval/maxTicksPerPublication); in.processingDelay > tolerated {
+		load = max(load, in.processingDelay.Seconds()/tolerated.Seconds())
 	}
 	return load
 }

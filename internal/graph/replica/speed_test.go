@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -128,12 +129,12 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 	now := time.Time{}
 	advance := func() {
 		now, control.rangeCount = now.Add(speedInterval), uint64(float64(carriedRate)*speedInterval.Seconds())
-		control.update(0, 0, false, now)
+		control.update(speedInputs{meshRate: control.rangeRate}, now)
 	}
 	if advance(); control.rangeRate != baseRangeRate {
 		t.Errorf("an idle node takes %d ranges per second, expected %d", control.rangeRate, baseRangeRate)
 	}
-	for range 20 {
+	for range 30 {
 		carriedRate = control.rangeRate
 		advance()
 	}
@@ -143,33 +144,35 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 }
 
 // The costs are those of a node among 3,000 members. At speed 1, the work of its ticks alone exceeds unloadedDelay.
-func TestLargeMeshLeavesTheBaseRateAndKeepsItsRateThroughABurst(t *testing.T) {
-	const memberCount, fixedShare, rangeCost = 3000, 0.18, 40 * time.Microsecond
-	control := speedControl{speed: 1, rangeRate: baseRangeRate, getCPULoad: func() float64 { return 0.5 }}
-	now := time.Time{}
-	advance := func(extraShare float64) {
-		rate := float64(control.rangeRate)
-		share := fixedShare + extraShare + rate*rangeCost.Seconds()
-		tickInterval := max(float64(DefaultFlushInterval)/control.speed, float64(DefaultFlushInterval*2/3))
-		now, control.rangeCount = now.Add(speedInterval), uint64(rate*speedInterval.Seconds())
-		control.work = time.Duration(share * float64(speedInterval))
-		delay := 2*time.Millisecond + time.Duration(share*tickInterval)
-		control.update(delay, time.Duration(memberCount/rate*float64(time.Second)), false, now)
+func TestLargeMeshSettlesAboveTheBaseRateAndKeepsItsRateThroughABurst(t *testing.T) {
+	const memberCount, fixedShare, rangeCost = 3000, 0.18, 35 * time.Microsecond
+	control := speedControl{speed: 1, getCPULoad: func() float64 { return 0.5 }}
+	// A higher rate takes effect after three measurements.
+	now, namedRates := time.Time{}, slices.Repeat([]uint64{baseRangeRate}, 3)
+	advance := func(count int, extraShare float64) (rates []uint64) {
+		for range count {
+			meshRate := slices.Min(namedRates)
+			share := fixedShare + extraShare + float64(meshRate)*rangeCost.Seconds()
+			tickInterval := max(float64(DefaultFlushInterval)/control.speed, float64(DefaultFlushInterval*2/3))
+			now, control.rangeCount = now.Add(speedInterval), uint64(float64(meshRate)*speedInterval.Seconds())
+			control.work = time.Duration(share * float64(speedInterval))
+			control.update(speedInputs{
+				processingDelay: 2*time.Millisecond + time.Duration(share*tickInterval),
+				publishInterval: memberCount * time.Second / time.Duration(meshRate), meshRate: meshRate,
+			}, now)
+			namedRates, rates = append(namedRates[1:], control.rangeRate), append(rates, control.rangeRate)
+		}
+		return rates
 	}
-	for range 20 {
-		advance(0)
+	advance(12, 0)
+	rates := advance(30, 0)
+	if slices.Min(rates) < 2*baseRangeRate || slices.Max(rates)-slices.Min(rates) > 2*rangeRateStep {
+		t.Fatalf("the rates are %v, expected a steady one of at least %d", rates, 2*baseRangeRate)
 	}
-	settledRate := control.rangeRate
-	if settledRate < 2*baseRangeRate {
-		t.Fatalf("the rate settles at %d ranges per second, expected at least %d", settledRate, 2*baseRangeRate)
+	if rate := advance(1, 0.15)[0]; rate < slices.Min(rates)*9/10 {
+		t.Errorf("one busy measurement has lowered the rate from %d to %d", slices.Min(rates), rate)
 	}
-	if advance(0.15); control.rangeRate < settledRate*9/10 {
-		t.Errorf("one busy measurement has lowered the rate from %d to %d", settledRate, control.rangeRate)
-	}
-	for range 10 {
-		advance(0.5)
-	}
-	if control.rangeRate != baseRangeRate {
+	if advance(10, 0.5); control.rangeRate != baseRangeRate {
 		t.Errorf("a lasting overload leaves the rate at %d, expected %d", control.rangeRate, baseRangeRate)
 	}
 }
