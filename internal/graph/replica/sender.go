@@ -51,7 +51,7 @@ func (s *sender) sendToLinks(isSiblings bool, tick *tickState, now time.Time) (i
 		s.pacing.yieldUnlessBusy()
 		isBusy = s.queueMessages(open, now) || isBusy
 		if tick != nil {
-			s.sendTick(open, tick)
+			s.sendTick(open, tick, now)
 		}
 		open.flush()
 	}
@@ -72,7 +72,7 @@ func (s *sender) skipsTick(recipient *connection, tick *tickState, now time.Time
 }
 
 // sendTick ends a tick's frame. It tells the neighbor when to expect the next, so that it notices a stall.
-func (s *sender) sendTick(recipient *connection, tick *tickState) {
+func (s *sender) sendTick(recipient *connection, tick *tickState, now time.Time) {
 	neighbor := recipient.neighbor
 	isDue := tick.isContinuous && (neighbor.IsSibling() && !recipient.isTailing() || neighbor.IsSubscriber())
 	if !isDue && !recipient.expectsTick {
@@ -85,8 +85,9 @@ func (s *sender) sendTick(recipient *connection, tick *tickState) {
 	}
 	if neighbor.IsSibling() {
 		message.Number = tick.number
-	} else if isDue {
-		recipient.Send(&wire.Clock{Milliseconds: s.server.GetClock()})
+	}
+	if isDue {
+		recipient.Send(&wire.Clock{Milliseconds: s.server.GetClock(), IsDelayed: neighbor.IsDelayedSibling(now)})
 	}
 	recipient.expectsTick = isDue
 	recipient.Send(&message)

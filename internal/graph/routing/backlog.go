@@ -72,7 +72,7 @@ func (b *Backlog) update(now time.Time) {
 	isFarBehind := b.updateLeads()
 	b.starvation.update(b.table, now)
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
-	isChainInTransfer := b.isChainInTransfer()
+	isChainInTransfer := (b.isLiveSuspended || b.table.Congestion.isSuspected()) && b.isChainInTransfer()
 	if !isChainInTransfer {
 		b.table.Congestion.update(now)
 	}

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -13,11 +14,22 @@ type Congestion struct {
 	table                       *Table
 	linksLateSince, lateLinksAt time.Time
 	congestedAt                 time.Time
+	// singleEntryPeriod is how long after lateLinksAt the node takes one copy.
+	singleEntryPeriod time.Duration
+	// isActive is IsCongested at the last selection of parents.
+	isActive bool
 }
 
 // IsCongested reports that the node's links have recently been unable to carry its subscriptions.
 func (c *Congestion) IsCongested(now time.Time) bool {
 	return now.Sub(c.congestedAt).Abs() < congestionRetention
+}
+
+// isSuspected reports whether update may have an effect.
+func (c *Congestion) isSuspected() bool {
+	return c.isActive || slices.ContainsFunc(c.table.neighbors, func(neighbor *Neighbor) bool {
+		return neighbor.queue.isReportedDelayed || !neighbor.queue.delayedAt.IsZero()
+	})
 }
 
 // update looks for standing queues at this node. One such link says that its other end is slow, and peers
@@ -31,7 +43,7 @@ func (c *Congestion) update(now time.Time) {
 	for _, neighbor := range c.table.neighbors {
 		queue := &neighbor.queue
 		isReported := neighbor.isSibling && queue.isReportedDelayed && now.Sub(queue.sampledAt).Abs() < queueSampleLifetime
-		if isReported || queue.isDelayed(congestionPeriod, now) {
+		if isReported || queue.isStanding(now) {
 			hasQueue, queue.standingAt = true, now
 		}
 		if wasRecent(neighbor) {
@@ -76,6 +88,7 @@ func (c *Congestion) recordLateLinks(areMostLate bool, now time.Time) (hasLasted
 	}
 	c.linksLateSince = cmp.Or(c.linksLateSince, now)
 	if hasLasted = now.Sub(c.linksLateSince) >= minLateLinksPeriod; hasLasted {
+		c.singleEntryPeriod = computeSingleEntryPeriod(c.singleEntryPeriod, now.Sub(c.lateLinksAt).Abs())
 		c.lateLinksAt = now
 	}
 	return hasLasted

@@ -77,8 +77,9 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		}
 	}
 	// A full line delays its busiest links first, which are the siblings'.
-	if t.Congestion.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) && t.hasSecondEntry {
-		t.SelectParents(now) // The second copies would otherwise fill the queues until the next maintenance.
+	if t.Congestion.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) &&
+		(t.hasSecondEntry || !t.Backlog.isLiveSuspended && !t.OwnDelay.IsReadingLate()) {
+		t.SelectParents(now) // The subscriptions would otherwise fill the queues until the next maintenance.
 	}
 	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
 	isCongested := lateBalance > 1 || t.Congestion.isQueueForming(now) || t.OwnDelay.IsReadingLate()

@@ -42,6 +42,7 @@ func (t *Table) SelectParents(now time.Time) {
 		neighbor.updateCost()
 	}
 	t.Backlog.update(now)
+	t.Congestion.isActive = t.Congestion.IsCongested(now)
 	if t.OwnDelay.updatePenalties(now) {
 		t.areAllRoutesOutdated = true
 	}

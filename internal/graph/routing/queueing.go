@@ -17,6 +17,8 @@ const (
 	formingQueueDelay = 80 * time.Millisecond
 	// congestionPeriod tells a standing queue from the one that a pause leaves, which the next read drains.
 	congestionPeriod = 300 * time.Millisecond
+	// A queue that has grown by minQueueGrowth needs only growthPeriod: that of a pause shrinks.
+	minQueueGrowth, growthPeriod = 30 * time.Millisecond, 50 * time.Millisecond
 	// congestionRetention is how long the queues must stay short before the node tries its subscriptions again.
 	congestionRetention = 3 * time.Second
 )
@@ -31,8 +33,10 @@ type linkQueue struct {
 	slowPackAt time.Time     // when bulkDelay last showed that the link limits the packs
 	delay      time.Duration // of the live lane
 	sampledAt  time.Time
-	// delayedAt is since when each sample of the live lane has exceeded MaxQueueDelay, or zero.
-	delayedAt time.Time
+	// delayedAt is since when each sample of the live lane has exceeded MaxQueueDelay, or zero. firstDelay is the sample
+	// of that time.
+	delayedAt  time.Time
+	firstDelay time.Duration
 	// isReportedDelayed is about the other direction.
 	isReportedDelayed bool
 	// standingAt is when either direction last had a standing queue.
@@ -63,7 +67,7 @@ func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
 	if delay <= MaxQueueDelay {
 		q.delayedAt = time.Time{}
 	} else if !q.isDelayed(0, now) {
-		q.delayedAt = now
+		q.delayedAt, q.firstDelay = now, delay
 	}
 	q.delay, q.sampledAt, q.isReportedDelayed = delay, now, clock.IsDelayed
 }
@@ -76,6 +80,10 @@ func (q *linkQueue) isForming(now time.Time) bool {
 func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
 	return !q.delayedAt.IsZero() && q.sampledAt.Sub(q.delayedAt) >= period &&
 		now.Sub(q.sampledAt).Abs() < queueSampleLifetime
+}
+
+func (q *linkQueue) isStanding(now time.Time) bool {
+	return q.isDelayed(congestionPeriod, now) || q.isDelayed(growthPeriod, now) && q.delay >= q.firstDelay+minQueueGrowth
 }
 
 // GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.

@@ -56,6 +56,31 @@ func TestOnlyAStandingQueueInFrontOfTheNodeSuspendsSubscriptions(t *testing.T) {
 	}
 }
 
+func TestGrowingQueueStopsSubscriptionsAndRangesToSiblingsAtOnce(t *testing.T) {
+	for growth, isCongested := range map[time.Duration]bool{60 * time.Millisecond: true, -60 * time.Millisecond: false} {
+		f := newFixture(t)
+		f.addPeer("parent", 30)
+		peer := f.addPeer("subscriber", wire.Unreachable)
+		sibling := f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
+		f.receive("sibling", &wire.Subscribe{Creator: creatorIndex})
+		f.receive("subscriber", &wire.Subscribe{Creator: creatorIndex})
+		f.runWithDelay(time.Second, 0)
+		f.runWithDelay(100*time.Millisecond, 2*MaxQueueDelay, "sibling", "parent")
+		f.runWithDelay(100*time.Millisecond, 2*MaxQueueDelay+growth, "sibling", "parent")
+		f.deliver("parent", 10)
+		replayedCount := sibling.Replay(f, 1)
+		if f.Backlog.IsLiveSuspended() != isCongested || (len(sibling.sentLasts) == 0) != isCongested ||
+			replayedCount > 0 || len(peer.sentLasts) != 1 {
+			t.Errorf("after a growth of %v, IsLiveSuspended is %t, the sibling has got %v and the peer %v",
+				growth, f.Backlog.IsLiveSuspended(), sibling.sentLasts, peer.sentLasts)
+		}
+		f.runWithDelay(2*congestionRetention, 0)
+		if sibling.Replay(f, 1); len(sibling.sentLasts) != 1 {
+			t.Errorf("the sibling has got %v after the queues have drained, expected one range", sibling.sentLasts)
+		}
+	}
+}
+
 func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
 	f := newFixture(t)
 	f.addPeer("a", 30)

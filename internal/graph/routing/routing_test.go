@@ -283,6 +283,25 @@ func TestSecondEntryPausesAfterABacklogAndForLongerAfterACongestion(t *testing.T
 	}
 }
 
+func TestSecondEntryPausesForLongerWhileEachReturnMakesTheLinksLate(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addPeer("peer", 30)
+	f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, 59)
+	for _, step := range []struct{ timelySeconds, pauseSeconds int }{{1, 10}, {1, 20}, {1, 40}, {5, 10}} {
+		f.now = f.now.Add(time.Duration(step.timelySeconds) * time.Second)
+		f.Congestion.recordLateLinks(true, f.now.Add(-minLateLinksPeriod))
+		f.Congestion.recordLateLinks(true, f.now)
+		f.Congestion.recordLateLinks(false, f.now)
+		f.now = f.now.Add(time.Duration(step.pauseSeconds)*time.Second - time.Millisecond)
+		f.SelectParents(f.now)
+		f.expectSubscriptions("sibling")
+		f.now = f.now.Add(time.Millisecond)
+		f.SelectParents(f.now)
+		f.expectSubscriptions("peer", "sibling")
+	}
+}
+
 func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
 	for ownDelay, extension := range map[time.Duration]time.Duration{
 		100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second,

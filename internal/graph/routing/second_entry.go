@@ -10,12 +10,28 @@ const (
 	singleEntryAfterCongestion = 10 * time.Minute
 )
 
+// lineFillPeriod is the time in which the second copies fill a line that cannot carry them.
+const lineFillPeriod = 3 * time.Second
+
+// computeSingleEntryPeriod takes the period that followed the previous late links, and their age. It doubles while
+// each return of the second entry makes the links late again.
+func computeSingleEntryPeriod(previous, age time.Duration) time.Duration {
+	switch {
+	case age < previous:
+		return previous
+	case age-previous < lineFillPeriod:
+		return min(max(2*previous, singleEntryAfterLateLinks), singleEntryAfterCongestion)
+	default:
+		return singleEntryAfterLateLinks
+	}
+}
+
 // singleCopyDelay, in milliseconds, is the own delay from which a second copy costs a node more time than it saves.
 const singleCopyDelay = 40
 
 func (t *Table) canCarryTwoCopies(now time.Time) bool {
 	return !t.OwnDelay.isLagging && t.OwnDelay.milliseconds < singleCopyDelay &&
 		now.Sub(t.Backlog.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
-		now.Sub(t.Congestion.lateLinksAt).Abs() >= singleEntryAfterLateLinks &&
+		now.Sub(t.Congestion.lateLinksAt).Abs() >= t.Congestion.singleEntryPeriod &&
 		now.Sub(t.Congestion.congestedAt).Abs() >= singleEntryAfterCongestion
 }

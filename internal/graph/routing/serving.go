@@ -37,7 +37,7 @@ func (t *Table) forward(index int, signed *block.Range, isVerified bool) (isComp
 		case !isVerified && !neighbor.TakesUnverified():
 			isComplete = false
 		case route.cursor >= signed.Last():
-		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
+		case route.cursor >= signed.First-1 && neighbor.hasRoom():
 			neighbor.outbox.Send(&t.forwarded)
 			route.cursor = signed.Last()
 		default:
@@ -45,6 +45,12 @@ func (t *Table) forward(index int, signed *block.Range, isVerified bool) (isComp
 		}
 	}
 	return isComplete
+}
+
+// hasRoom reports whether the link takes a further range. A congested node does not wait for its siblings to
+// unsubscribe: those messages are queued too, and appends with references wait for these links.
+func (n *Neighbor) hasRoom() bool {
+	return !n.outbox.IsFull() && (!n.isSibling || !n.table.Congestion.isActive)
 }
 
 // HasSubscribers reports whether a neighbor takes a creator from this node.
@@ -75,7 +81,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) (sentCount int) {
 	}
 	hasDistantCursor := false
 	for idleCount := 0; idleCount < len(n.routes); idleCount++ {
-		if sentCount == rangeLimit || n.outbox.IsFull() {
+		if sentCount == rangeLimit || !n.hasRoom() {
 			return sentCount
 		}
 		n.replayPosition = (n.replayPosition + 1) % len(n.routes)
