@@ -53,6 +53,9 @@ With jumbo frames dropped between the leader and one follower, the erased conten
 - **A congested leader.** Its followers lagged, so none reported that it could lead, and no transfer could have completed behind
   the queue. Every append failed for good. The comparison now travels in the probe's answer, and a leader whose paths take over 600 ms
   closes its links and abstains from the election. Waiting for both followers' answers failed too: one probe took 7 s.
+- **A backlog that grows before the comparison ends.** With 300 ms more at the leader and 150 appends/s, leadership moved after 20 s instead of 5 in 3 of 11 runs, and
+  appends took 6 s. Each probe then waited 5 s, the followers' result needed two of them, and the samples behind the backlog were discarded, so the leader
+  did not count as congested. Followers now send their result each tick, and any probe's wait counts for that. 12 of 12 runs then moved within 8 s of their start.
 - **The client behind a jumbo black hole.** Its TLS handshake has no packet that large, and it cannot ask for padding. It now reduces
   its segments once every node has timed out twice.
 - **One outage** stayed in the percentile for 6 s, and so moved a leader that had survived it. One of the last seven probes must now be slow too.

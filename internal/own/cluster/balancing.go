@@ -170,7 +170,8 @@ func (b *balancer) tick() {
 	if successor != nil {
 		reason = b.describeSlowness(ownDelay, successor)
 	}
-	isCongested := b.consensus.isLeader() && b.consensus.siblings.getQuorumPath().delay >= maxTransferDelay &&
+	quorumPath := b.consensus.siblings.getQuorumPath()
+	isCongested := b.consensus.isLeader() && max(quorumPath.delay, quorumPath.queueDelay) >= maxTransferDelay &&
 		b.consensus.siblings.isThirdPathMuchFaster(ownDelay)
 	if !isCongested && (successor == nil || isAvailable && reason == "") {
 		b.slowTicks = max(b.slowTicks-1, 0)

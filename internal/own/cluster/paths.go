@@ -29,6 +29,8 @@ type path struct {
 	roundTrip time.Duration
 	// loadedSerial is the last probe that may wait behind a large transfer.
 	loadedSerial uint64
+	// queueDelay is the round trip of the last probe, also behind a large transfer, or the wait for a later one if longer.
+	queueDelay time.Duration
 	// thirdDelay is from the last answer.
 	thirdDelay time.Duration
 }
@@ -93,6 +95,12 @@ func (m *pathMonitor) tick() {
 		} else {
 			peer.path = path{serial: peer.path.serial}
 		}
+		// The leader's next probe can wait for seconds behind a backlog, so the comparison does not wait for it.
+		if peer.isAdmitted && m.comparingTerm == m.consensus.term && peer.getRaftID() == m.consensus.leader {
+			if delay := m.getOfferedDelay(peer); delay > 0 {
+				peer.send(&clusterwire.PathProbe{IsAnswer: true, ThirdDelay: delay})
+			}
+		}
 	}
 }
 
@@ -105,6 +113,9 @@ func (m *pathMonitor) measure(peer *sibling) {
 	sample := p.roundTrip
 	if sample == 0 {
 		sample = now.Sub(p.sentAt)
+	}
+	if p.roundTrip > 0 || !p.sentAt.IsZero() && sample > p.queueDelay {
+		p.queueDelay = sample
 	}
 	if !p.sentAt.IsZero() && p.serial > p.loadedSerial {
 		p.samples = append(p.samples[max(len(p.samples)+1-pathSampleCount, 0):], sample)
@@ -126,19 +137,24 @@ func (m *pathMonitor) measure(peer *sibling) {
 	}
 }
 
+// getOfferedDelay returns the delay of the path to the sibling other than peer, or 0 unless this node could lead. Readiness
+// is no condition, since a follower behind a slow path lags.
+func (m *pathMonitor) getOfferedDelay(peer *sibling) time.Duration {
+	if !m.election.mayCampaign() || !m.Application.HasKeyAndSpace() {
+		return 0
+	}
+	return min(m.siblings.getOther(peer).path.getSettledDelay(), clusterwire.MaxDuration)
+}
+
 // handleProbe answers whatever the node's state, since the sender waits for that before its next probe.
 func (m *pathMonitor) handleProbe(peer *sibling, probe *clusterwire.PathProbe) {
-	if p := &peer.path; probe.IsAnswer && probe.Serial == p.serial && !p.sentAt.IsZero() {
-		p.roundTrip, p.thirdDelay = max(m.Executor.Now().Sub(p.sentAt), 1), probe.ThirdDelay
-	} else if !probe.IsAnswer {
-		answer := &clusterwire.PathProbe{Serial: probe.Serial, IsAnswer: true}
-		// Readiness is no condition, since a follower behind a slow path lags.
-		if delay := m.siblings.getOther(peer).path.getSettledDelay(); delay > 0 && m.election.mayCampaign() &&
-			m.Application.HasKeyAndSpace() {
-			answer.ThirdDelay = min(delay, clusterwire.MaxDuration)
-		}
-		peer.outgoing.Add(answer)
+	if p := &peer.path; !probe.IsAnswer {
+		peer.outgoing.Add(&clusterwire.PathProbe{Serial: probe.Serial, IsAnswer: true, ThirdDelay: m.getOfferedDelay(peer)})
 		peer.isFlushDue = true
+	} else if !p.sentAt.IsZero() {
+		if p.thirdDelay = probe.ThirdDelay; probe.Serial == p.serial {
+			p.roundTrip = max(m.Executor.Now().Sub(p.sentAt), 1)
+		}
 	}
 	if !probe.IsAnswer && peer.getRaftID() == m.consensus.leader {
 		if m.comparingTerm = 0; probe.IsComparisonDue {

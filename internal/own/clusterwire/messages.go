@@ -376,6 +376,7 @@ type DelayReport struct {
 
 // PathProbe measures a round trip. The receiver returns Serial with IsAnswer set.
 type PathProbe struct {
+	// Serial is 0 in an answer that only carries ThirdDelay.
 	Serial   uint64
 	IsAnswer bool
 	// IsComparisonDue asks a follower to measure its path to the other follower.

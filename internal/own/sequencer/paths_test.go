@@ -85,6 +85,24 @@ func TestLeaderBehindCongestedLinksLeavesTheElectionToItsFollowers(t *testing.T)
 	}
 }
 
+// The backlog delays the probes, keeps them out of the path's samples, and keeps the followers from reporting.
+func TestLeaderLeavesSlowPathsOnWhichABacklogGrows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, first, _ := c.getRoles()
+	c.getAddedDelay = func(from, _ network.Peer) time.Duration {
+		return map[bool]time.Duration{true: 300 * time.Millisecond}[from == leader.peer]
+	}
+	term := first.Status().Term
+	c.clock.RunFor(500 * time.Millisecond)
+	c.links.SetBandwidth(100_000)
+	request := sequencer.AppendRequest{Payload: make([]byte, 20<<10)}
+	c.clock.Repeat(50*time.Millisecond, func() { leader.startAppend(request) })
+	if !c.clock.RunUntil(8*time.Second, func() bool { return first.Status().Term > term }) {
+		t.Errorf("node %d still leads after 8 s", leader.peer.NodeIndex)
+	}
+}
+
 func TestOutageThatCausesNoElectionCausesNoTransferEither(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
