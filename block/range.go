@@ -105,14 +105,3 @@ func (r *Range) Pointers() iter.Seq2[uint64, Pointer] {
 		}
 	}
 }
-
-// HasCredentials reports whether a block carries a credential. It hashes nothing, and panics on Bodies that would not
-// pass HashRange.
-func (r *Range) HasCredentials() bool {
-	for data := r.Bodies; len(data) > 0; data = data[GetBodySize(data):] {
-		if data[0]&flagCredential != 0 {
-			return true
-		}
-	}
-	return false
-}

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -38,12 +37,12 @@ type Builder struct {
 
 	// next is the position of the next group. stripe has the entries since the last EndStripe.
 	next   Position
-	stripe []Entry
+	stripe []openEntry
 	// tiles has the encoded stripes, of which droppedBytes precede it.
 	tiles            []byte
 	droppedBytes     int
 	cost, stripeCost int
-	// postings are those of the tileCount encoded tiles.
+	// postings are those of the tileCount encoded tiles, and those of stripe, whose values are still 0.
 	indexSeed UploadID
 	hasher    *keyHasher
 	postings  []posting
@@ -52,9 +51,22 @@ type Builder struct {
 	storedIndex *indexDirectory
 }
 
+// openEntry has the postings from firstPosting up to endPosting.
+type openEntry struct {
+	Entry
+	firstPosting, endPosting int
+}
+
 type openSpan struct {
 	first uint64
 	last  Entry
+}
+
+// setLast copies entry, whose memory the caller of AddGroup may use again.
+func (s *openSpan) setLast(entry *Entry) {
+	bodies, times := append(s.last.Bodies[:0], entry.Bodies...), append(s.last.Times[:0], entry.Times[len(entry.Times)-1])
+	s.last = Entry{Range: entry.Range, Times: times}
+	s.last.Bodies = bodies
 }
 
 // NewBuilder starts the segment of upload, which follows or replaces those of r.
@@ -95,11 +107,14 @@ func (b *Builder) GetCosts() (segment, stripe int) { return b.cost, b.stripeCost
 // HasRoom reports whether the segment can take another group.
 func (b *Builder) HasRoom() bool { return b.next.GetSerial() == b.manifest.Serial }
 
-// Reserve avoids the copies of a growing buffer.
-func (b *Builder) Reserve(byteCount int) { b.tiles = slices.Grow(b.tiles, byteCount) }
+// Reserve avoids the copies of growing buffers, for a segment of byteCount that continues like its first stripe.
+func (b *Builder) Reserve(byteCount int) {
+	b.tiles = slices.Grow(b.tiles, byteCount)
+	b.postings = slices.Grow(b.postings, len(b.postings)*max(byteCount-b.cost, 0)/max(b.cost, 1))
+}
 
-// AddGroup adds causally closed ranges of new blocks, each of which follows its parent. It sorts group, and retains its
-// entries' memory.
+// AddGroup adds causally closed ranges of new blocks, each of which follows its parent. It may reorder group, but keeps each
+// branch in order. It retains the entries' memory until EndStripe.
 func (b *Builder) AddGroup(group []Entry) error {
 	if !b.HasRoom() {
 		return fmt.Errorf("%w: a segment has at most %d groups", ErrInvalid, MaxGroupCount)
@@ -109,17 +124,19 @@ func (b *Builder) AddGroup(group []Entry) error {
 			return err
 		}
 	}
-	slices.SortFunc(group, compareEntries)
-	for i := 0; b.hasForks && i < len(group); i++ {
+	if b.next++; !b.hasForks {
+		return nil
+	}
+	slices.SortFunc(group, func(a, b Entry) int { return compareEntries(&a, &b) })
+	for i := range group {
 		if err := b.addEdges(&group[i]); err != nil {
 			return err
 		}
 	}
-	b.stripe, b.next = append(b.stripe, group...), b.next+1
 	return nil
 }
 
-func compareEntries(a, b Entry) int {
+func compareEntries(a, b *Entry) int {
 	return cmp.Or(a.GetBranchKey().compare(b.GetBranchKey()), cmp.Compare(a.First, b.First))
 }
 
@@ -156,7 +173,10 @@ func (b *Builder) addEntry(entry *Entry) error {
 			return err
 		}
 	}
-	if entry.hashed != nil || entry.HasCredentials() {
+	firstPosting := len(b.postings)
+	if b.base.archive.visitKeys(&entry.Range, func(_ uint64, key Key) {
+		b.postings = append(b.postings, newPosting(b.hasher.computeFingerprint(key), 0))
+	}) {
 		hashed, err := entry.hashRange()
 		if err != nil {
 			return err
@@ -165,10 +185,7 @@ func (b *Builder) addEntry(entry *Entry) error {
 			extended.KeyChanges = append(extended.KeyChanges, KeyChange{sequence, hashed.Credentials[i]})
 		}
 	}
-	if b.spans[entry.GetBranchKey()] == nil {
-		b.spans[entry.GetBranchKey()] = &openSpan{first: entry.First}
-	}
-	b.spans[entry.GetBranchKey()].last = *entry
+	b.stripe = append(b.stripe, openEntry{*entry, firstPosting, len(b.postings)})
 	b.cost, b.stripeCost = b.cost+cost, b.stripeCost+cost
 	return nil
 }
@@ -220,33 +237,33 @@ func (b *Builder) EndStripe() {
 	if len(b.stripe) == 0 {
 		return
 	}
-	slices.SortFunc(b.stripe, compareEntries)
-	stripe, start, first := Stripe{End: b.next}, len(b.tiles), b.stripe[0].First
-	for i := range b.stripe {
-		entry, rest := &b.stripe[i], b.stripe[i+1:]
+	sorted := make([]*openEntry, len(b.stripe))
+	for i := range sorted {
+		sorted[i] = &b.stripe[i]
+	}
+	slices.SortFunc(sorted, func(a, b *openEntry) int { return compareEntries(&a.Entry, &b.Entry) })
+	stripe, start, first := Stripe{End: b.next}, len(b.tiles), sorted[0].First
+	for i, entry := range sorted {
 		b.tiles = entry.appendEncoding(b.tiles)
-		for _, key := range b.base.archive.iterateKeys(&entry.Range) {
-			b.postings = append(b.postings, newPosting(b.hasher.computeFingerprint(key), b.tileCount))
+		for index := entry.firstPosting; index < entry.endPosting; index++ {
+			b.postings[index] |= newPosting(0, b.tileCount)
 		}
-		data := b.tiles[start:]
-		if len(rest) > 0 && rest[0].GetBranchKey() == entry.GetBranchKey() &&
-			len(data)+rest[0].EncodedSize() <= maxTileBytes {
+		data, rest := b.tiles[start:], sorted[i+1:]
+		isBranchEnd := len(rest) == 0 || rest[0].GetBranchKey() != entry.GetBranchKey()
+		if !isBranchEnd && len(data)+rest[0].EncodedSize() <= maxTileBytes {
 			continue
 		}
 		yield.ToPoller()
 		stored := extent{b.droppedBytes + start, len(data), sha256.Sum256(data)}
-		stripe.Tiles, b.tileCount = append(
-			stripe.Tiles,
-			Tile{entry.GetBranchKey(), first, entry.Last(), stored},
-		), b.tileCount+1
+		stripe.Tiles, b.tileCount = append(stripe.Tiles, Tile{entry.GetBranchKey(), first, entry.Last(), stored}), b.tileCount+1
+		if b.spans[entry.GetBranchKey()] == nil {
+			b.spans[entry.GetBranchKey()] = &openSpan{first: first}
+		}
+		if isBranchEnd {
+			b.spans[entry.GetBranchKey()].setLast(&entry.Entry)
+		}
 		if start = len(b.tiles); len(rest) > 0 {
 			first = rest[0].First
-		}
-	}
-	// A branch's last entry must not keep a whole stripe in memory.
-	for _, tile := range stripe.Tiles {
-		if last := &b.spans[tile.BranchKey].last; last.Last() == tile.Last {
-			last.Bodies, last.hashed = bytes.Clone(last.Bodies), nil
 		}
 	}
 	clear(b.stripe)

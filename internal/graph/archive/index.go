@@ -118,47 +118,62 @@ type indexEncoder struct {
 
 // addShard adds the next level.
 func (e *indexEncoder) addShard(id shardID, postings []posting) {
-	postings = slices.Compact(sortPostings(id, postings))
+	const usualPostingBytes = 7
+	postings = sortPostings(id, postings)
 	pages := make([]extent, len(postings)/postingsPerPage+1)
+	e.pages = slices.Grow(e.pages, len(postings)*usualPostingBytes)
 	for index := range pages {
 		yield.ToPoller()
-		start, previous := len(e.pages), uint64(0)
+		data, start, previous := e.pages, len(e.pages), uint64(0)
 		for ; len(postings) > 0 && id.getPageIndex(postings[0].getFingerprint(), len(pages)) == index; postings = postings[1:] {
-			e.pages = binary.AppendUvarint(e.pages, postings[0].getFingerprint()-previous)
-			e.pages, previous = binary.AppendUvarint(e.pages, uint64(postings[0].getValue())), postings[0].getFingerprint()
+			data = binary.AppendUvarint(data, postings[0].getFingerprint()-previous)
+			data, previous = binary.AppendUvarint(data, uint64(postings[0].getValue())), postings[0].getFingerprint()
 		}
+		e.pages = data
 		pages[index] = extent{length: len(e.pages) - start, hash: sha256.Sum256(e.pages[start:])}
 	}
 	e.directory.levels = append(e.directory.levels, pages)
 }
 
-// sortPostings starts with a counting pass, which leaves few postings per bucket because fingerprints are uniform.
+// sortPostings reorders postings, and returns them sorted and distinct. Fingerprints are uniform, so two radix passes
+// over their top bits leave only few neighbors out of order.
 func sortPostings(id shardID, postings []posting) []posting {
-	const postingsPerBucket, yieldMask = 8, 1<<10 - 1
-	bucketBits := bits.Len(uint(len(postings) / postingsPerBucket))
-	getBucket := func(p posting) uint64 { return uint64(p) << (id.level * levelBits) >> (64 - bucketBits) }
-	ends, sorted := make([]int32, 1<<bucketBits), make([]posting, len(postings))
-	for _, p := range postings {
-		ends[getBucket(p)]++
-	}
-	total := int32(0)
-	for bucket, count := range ends {
-		ends[bucket], total = total, total+count
-	}
-	yield.ToPoller()
-	for _, p := range postings {
-		end := &ends[getBucket(p)]
-		sorted[*end], *end = p, *end+1
-	}
-	start := int32(0)
-	for bucket, end := range ends {
-		if bucket&yieldMask == 0 {
+	const maxDigitBits, yieldMask = 11, 1<<14 - 1
+	digitBits := min(uint32(bits.Len(uint(len(postings))))/2+2, maxDigitBits)
+	skippedBits, spare := id.level*levelBits, make([]posting, len(postings))
+	distributePostings(spare, postings, 64-skippedBits-2*digitBits, digitBits)
+	distributePostings(postings, spare, 64-skippedBits-digitBits, digitBits)
+	start := 0
+	for end := 1; end <= len(postings); end++ {
+		if end < len(postings) && (postings[end]^postings[start])>>(64-skippedBits-2*digitBits) == 0 {
+			continue
+		}
+		if end-start > 1 {
+			slices.Sort(postings[start:end])
+		}
+		if start = end; end&yieldMask == 0 {
 			yield.ToPoller()
 		}
-		slices.Sort(sorted[start:end])
-		start = end
 	}
-	return sorted
+	return slices.Compact(append(spare[:0], postings...))
+}
+
+// distributePostings is a stable counting sort by the digitBits above the lowest shift bits.
+func distributePostings(dst, src []posting, shift, digitBits uint32) {
+	starts, mask := make([]int, 1<<digitBits), posting(1)<<digitBits-1
+	for _, p := range src {
+		starts[p>>shift&mask]++
+	}
+	total := 0
+	for digit, count := range starts {
+		starts[digit], total = total, total+count
+	}
+	yield.ToPoller()
+	for _, p := range src {
+		start := &starts[p>>shift&mask]
+		dst[*start], *start = p, *start+1
+	}
+	yield.ToPoller()
 }
 
 // finish returns the object, and its directory's part of it.

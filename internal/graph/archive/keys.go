@@ -1,10 +1,9 @@
 package archive
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
+	"crypto/sha512"
 	"encoding/binary"
-	"iter"
+	"math/bits"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -31,37 +30,42 @@ func GetTagKey(creator block.MemberID, tag *block.Tag) Key {
 	return newKey(creator, binary.BigEndian.Uint64(tag[:])|TagKeyBit)
 }
 
-// iterateKeys yields each key of a range with the sequence of its block.
-func (a *Archive) iterateKeys(signed *block.Range) iter.Seq2[uint64, Key] {
-	return func(yield func(uint64, Key) bool) {
-		for sequence, pointer := range signed.Pointers() {
-			if pointer.Kind == block.PointerReference && (!yield(sequence, GetReferenceKey(pointer.ID)) ||
-				signed.Creator == a.owner && !yield(sequence, GetOwnReferenceKey(pointer.ID.Creator))) {
-				return
-			}
+// visitKeys passes each key of a range to visit, with the sequence of its block. It reports whether the range has a
+// credential.
+func (a *Archive) visitKeys(signed *block.Range, visit func(sequence uint64, key Key)) (hasCredential bool) {
+	return signed.VisitReferencesAndTags(func(sequence uint64, target block.ID) {
+		if visit(sequence, GetReferenceKey(target)); signed.Creator == a.owner {
+			visit(sequence, GetOwnReferenceKey(target.Creator))
 		}
-		for sequence, tag := range signed.Tags() {
-			if !yield(sequence, GetTagKey(signed.Creator, tag)) {
-				return
-			}
-		}
-	}
+	}, func(sequence uint64, tag *block.Tag) { visit(sequence, GetTagKey(signed.Creator, tag)) })
 }
 
-// keyHasher maps keys to fingerprints. Its seed never leaves the organization, so no member can choose keys that fill
-// one page.
+// keyHasher maps keys to fingerprints, with Dietzfelbinger's strongly universal multiply-add-shift. Neither its seed
+// nor a fingerprint leaves the organization, so no member can choose keys that fill one page.
 type keyHasher struct {
-	cipher cipher.Block
-	buffer Key
+	// factors and addend are integers of 128 bits, high half first.
+	factors [2][2]uint64
+	addend  [2]uint64
 }
 
 func newKeyHasher(seed UploadID) *keyHasher {
-	created, _ := aes.NewCipher(append(seed[:], seed[:]...)) // Only another length is an error.
-	return &keyHasher{cipher: created}
+	expanded := sha512.Sum512(seed[:])
+	getWords := func(index int) [2]uint64 {
+		return [2]uint64{binary.BigEndian.Uint64(expanded[16*index:]), binary.BigEndian.Uint64(expanded[16*index+8:])}
+	}
+	return &keyHasher{[2][2]uint64{getWords(0), getWords(1)}, getWords(2)}
 }
 
 func (h *keyHasher) computeFingerprint(key Key) uint64 {
-	h.buffer = key
-	h.cipher.Encrypt(h.buffer[:], h.buffer[:])
-	return binary.BigEndian.Uint64(h.buffer[:]) >> valueBits
+	high, low := h.addend[0], h.addend[1]
+	for index, factor := range &h.factors {
+		word := binary.BigEndian.Uint64(key[8*index:])
+		productHigh, productLow := bits.Mul64(factor[1], word)
+		var carry uint64
+		low, carry = bits.Add64(low, productLow, 0)
+		high += productHigh + factor[0]*word + carry
+	}
+	// This permutation separates the arithmetic progressions that consecutive sequences give.
+	const oddConstant = 0x9e3779b97f4a7c15
+	return (high ^ high>>32) * oddConstant >> valueBits
 }

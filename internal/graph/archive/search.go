@@ -248,11 +248,10 @@ func (s *search) searchSegments(serials []uint32) (matches []Match, _ error) {
 
 func (s *search) appendMatches(dst []Match, entry *Entry) []Match {
 	start := len(dst)
-	for sequence, key := range s.archive.iterateKeys(&entry.Range) {
+	s.archive.visitKeys(&entry.Range, func(sequence uint64, key Key) {
 		if _, isSearched := s.keys[key]; isSearched {
 			dst = append(dst, Match{entry, sequence})
 		}
-	}
-	slices.SortFunc(dst[start:], func(a, b Match) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	})
 	return dst[:start+len(slices.Compact(dst[start:]))]
 }

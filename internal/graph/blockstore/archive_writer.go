@@ -37,6 +37,8 @@ type segmentEncoder struct {
 	group       []archive.Entry
 	lastEntries map[branchKey]int
 	groupCost   int
+	// stripe has the entries that builder retains, and spare those whose memory later entries use again.
+	stripe, spare []archive.Entry
 }
 
 func newSegmentEncoder(builder *archive.Builder, settings roster.Settings, segmentBytes int) *segmentEncoder {
@@ -143,9 +145,8 @@ func (w *segmentEncoder) addRange(source *Group, index int) error {
 	}
 	if entry == nil || entry.Last()+1 != signed.First || entry.Count+signed.Count > w.settings.MaxBlocksPerSignature ||
 		!signed.MayExtend(len(entry.Bodies)) {
-		w.lastEntries[key], w.group = len(w.group), append(w.group, archive.Entry{Range: signed})
+		w.lastEntries[key], w.group = len(w.group), append(w.group, w.newEntry(signed))
 		entry = &w.group[len(w.group)-1]
-		entry.Bodies = slices.Clone(signed.Bodies)
 	} else {
 		w.groupCost -= archive.GetCost(&entry.Range)
 		entry.Count, entry.Signature = entry.Count+signed.Count, signed.Signature
@@ -156,11 +157,21 @@ func (w *segmentEncoder) addRange(source *Group, index int) error {
 	return nil
 }
 
+// newEntry returns a copy of signed, without times.
+func (w *segmentEncoder) newEntry(signed block.Range) archive.Entry {
+	var reused archive.Entry
+	if last := len(w.spare) - 1; last >= 0 {
+		reused, w.spare = w.spare[last], w.spare[:last]
+	}
+	signed.Bodies = append(reused.Bodies[:0], signed.Bodies...)
+	return archive.Entry{Range: signed, Times: reused.Times[:0]}
+}
+
 func (w *segmentEncoder) endGroup() error {
 	if err := w.builder.AddGroup(w.group); err != nil {
 		return err
 	}
-	clear(w.group)
+	w.stripe = append(w.stripe, w.group...)
 	clear(w.lastEntries)
 	w.group, w.groupCost = w.group[:0], 0
 	if segmentCost, stripeCost := w.builder.GetCosts(); stripeCost >= w.segmentBytes/stripesPerSegment {
@@ -168,6 +179,7 @@ func (w *segmentEncoder) endGroup() error {
 			w.builder.Reserve(w.segmentBytes + w.segmentBytes/16)
 		}
 		w.builder.EndStripe()
+		w.spare, w.stripe = append(w.spare, w.stripe...), w.stripe[:0]
 	}
 	return nil
 }

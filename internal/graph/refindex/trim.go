@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
@@ -38,6 +39,8 @@ func (x *Index) trimFiles() (hasAdvanced bool, err error) {
 	if w.trim.reader == nil || w.trim.reader.file != t.files[0] {
 		w.trim = trim{reader: t.files[0].newReader()}
 	}
+	// The tags of a creator are neighbors, so most sources precede the last main-branch one that was looked up.
+	var known block.ID
 	for count := range writeStepEntries {
 		if w.trim.pending == nil {
 			if w.trim.pending, err = w.trim.reader.readNext(); err != nil {
@@ -46,9 +49,14 @@ func (x *Index) trimFiles() (hasAdvanced bool, err error) {
 				return true, x.deleteOldestFile(archived)
 			}
 		}
-		// An error is the log's, which must not abort the merges.
-		if isArchived, _ := archived.Contains(w.trim.pending.source); !isArchived {
-			return count > 0, nil
+		source, isOnMain := &w.trim.pending.source, !w.trim.pending.hasSourceHash()
+		if !isOnMain || source.Creator != known.Creator || source.Sequence > known.Sequence {
+			// An error is the log's, which must not abort the merges.
+			if isArchived, _ := archived.Contains(*source); !isArchived {
+				return count > 0, nil
+			} else if isOnMain {
+				known = *source
+			}
 		}
 		w.trim.pending = nil
 	}
