@@ -54,11 +54,11 @@ type probe struct {
 	answeredAt time.Time
 	// reachedAt is the provenAt of the last frontier that the node has reached.
 	reachedAt time.Time
-	// heldCreators are left out of the next frontier, so that their floods make no node stale. isPartial is set if the
+	// holds name the creators that the next frontier omits, so that no flood makes a node stale. isPartial is set if the
 	// last one omits any. completeAt is the reachedAt of the last that omits none.
-	heldCreators []block.MemberID
-	isPartial    bool
-	completeAt   time.Time
+	holds      []wire.Hold
+	isPartial  bool
+	completeAt time.Time
 	// closedLateAt is when the last probe closed, if reaching its frontier took over MaxStaleness, and otherwise zero.
 	closedLateAt     time.Time
 	hasSeenDocuments bool // since the last report
@@ -144,8 +144,8 @@ func (t *Tracker) QueueProbes(recipient *Link, sentState *wire.State, hasUnsentD
 	if recipient.isProbed && !hasUnsentDocuments {
 		recipient.isProbed = false
 		if recipient.isSibling() && recipient.Link.Version() >= protocol.V5 {
-			if creators := t.options.ListHeldCreators(); len(creators) > 0 {
-				recipient.Send(&wire.HeldCreators{Creators: creators})
+			if holds := t.options.OldPointers.ListHolds(); len(holds) > 0 {
+				recipient.Send(&wire.HeldCreators{Holds: holds})
 			}
 		}
 		recipient.Send(t.freshness.buildReport(recipient, now))
@@ -176,8 +176,8 @@ func (t *freshnessTracker) buildReport(recipient *Link, now time.Time) *wire.Rep
 
 func (t *freshnessTracker) handleReport(sender *Link, report *wire.Report, now time.Time) {
 	state, neighbor := &sender.probe, sender.Neighbor
-	heldCreators := state.heldCreators
-	if state.heldCreators = nil; state.phase != probeSent {
+	holds := state.holds
+	if state.holds = nil; state.phase != probeSent {
 		return
 	}
 	state.hasPeers = report.HasPeers
@@ -203,8 +203,9 @@ func (t *freshnessTracker) handleReport(sender *Link, report *wire.Report, now t
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
 	state.phase, state.frontier, state.reportedAt = probeReported, neighbor.CopyFrontier(), now
-	state.isPartial = len(heldCreators) > 0
-	for _, id := range heldCreators {
+	state.isPartial = len(holds) > 0
+	for _, hold := range holds {
+		id := hold.Creator
 		if creator, isKnown := t.table.FindCreator(id); isKnown && creator < len(state.frontier) {
 			state.frontier[creator] = 0
 		}

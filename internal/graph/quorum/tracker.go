@@ -34,8 +34,11 @@ type Options struct {
 	Post func(callback func())
 	// IsLowOnSpace reports that the node stores no more blocks of other members, or will not after its recovery.
 	IsLowOnSpace func() bool
-	// ListHeldCreators is that of the node's quota.OldPointerPacer.
-	ListHeldCreators func() []block.MemberID
+	// OldPointers is the node's quota.OldPointerPacer.
+	OldPointers interface {
+		ListHolds() []wire.Hold
+		AdoptHolds([]wire.Hold)
+	}
 	// Stages may be nil.
 	Stages *stagetrace.Recorder
 }
@@ -203,7 +206,8 @@ func (t *Tracker) HandleMessage(sender *Link, message wire.Message, now time.Tim
 		sender.isProbed = true
 	case *wire.HeldCreators:
 		if sender.isSibling() {
-			sender.probe.heldCreators = message.Creators
+			sender.probe.holds = message.Holds
+			t.options.OldPointers.AdoptHolds(message.Holds)
 		}
 	case *wire.Report:
 		t.freshness.handleReport(sender, message, now)

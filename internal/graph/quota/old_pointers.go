@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/lru"
+	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	majorityInterval = time.Second
 	// maxReferenceWait is how long a reference waits for its target's release, instead of being retried.
 	maxReferenceWait = 500 * time.Millisecond
+	// adoptionPeriod after its start covers a node's first reports from its siblings, also after a replacement.
+	adoptionPeriod = time.Minute
 )
 
 // hold keeps own pointers from the blocks that follow sequence, up to the next hold's, until OldPointerPacer.clock has
@@ -62,15 +66,15 @@ type OldPointerPacer struct {
 	recentTargets *lru.Cache[block.ID, struct{}]
 	backlogs      map[block.MemberID]*oldPointerBacklog
 	// clock runs with the time, and jumps to where most members are.
-	clock, comparedAt time.Duration
-	advancedAt        time.Time
+	clock, comparedAt     time.Duration
+	startedAt, advancedAt time.Time
 }
 
 // NewOldPointerPacer returns the pacer of a node of self.
 func NewOldPointerPacer(self block.MemberID, view OldPointerView, now time.Time) *OldPointerPacer {
 	return &OldPointerPacer{
 		self: self, view: view, recentTargets: lru.New[block.ID, struct{}](recentTargetCount, nil),
-		backlogs: map[block.MemberID]*oldPointerBacklog{}, advancedAt: now,
+		backlogs: map[block.MemberID]*oldPointerBacklog{}, startedAt: now, advancedAt: now,
 	}
 }
 
@@ -96,11 +100,7 @@ func (p *OldPointerPacer) RecordRange(signed *block.HashedRange) {
 	if cost == 0 && releaseAt == 0 {
 		return
 	}
-	backlog := p.backlogs[signed.Creator]
-	if backlog == nil {
-		backlog = &oldPointerBacklog{checkedAt: p.getIdleTime()}
-		p.backlogs[signed.Creator] = backlog
-	}
+	backlog := p.getBacklog(signed.Creator)
 	backlog.checkedAt = max(backlog.checkedAt, p.getIdleTime()) + cost
 	count := len(backlog.holds)
 	switch releaseAt = max(releaseAt, backlog.checkedAt); {
@@ -110,6 +110,14 @@ func (p *OldPointerPacer) RecordRange(signed *block.HashedRange) {
 	default:
 		backlog.holds = append(backlog.holds, hold{signed.First - 1, releaseAt})
 	}
+}
+
+// getBacklog creates the backlog of an idle creator.
+func (p *OldPointerPacer) getBacklog(creator block.MemberID) *oldPointerBacklog {
+	if p.backlogs[creator] == nil {
+		p.backlogs[creator] = &oldPointerBacklog{checkedAt: p.getIdleTime()}
+	}
+	return p.backlogs[creator]
 }
 
 // getIdleTime returns the checkedAt of a creator that has its whole burst.
@@ -160,17 +168,39 @@ func (p *OldPointerPacer) followMajority() {
 	}
 }
 
-// ListHeldCreators returns, sorted, those whose backlogs last longer than a reference waits.
-func (p *OldPointerPacer) ListHeldCreators() (creators []block.MemberID) {
+// ListHolds returns, sorted by creator, the backlogs that last longer than a reference waits.
+func (p *OldPointerPacer) ListHolds() (holds []wire.Hold) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for creator, backlog := range p.backlogs {
-		if backlog.findReleaseTime(Unlimited) > p.clock+maxReferenceWait {
-			creators = append(creators, creator)
+		if remaining := backlog.findReleaseTime(Unlimited) - p.clock; remaining > maxReferenceWait {
+			holds = append(holds, wire.Hold{
+				Creator: creator, Sequence: backlog.holds[0].sequence, Milliseconds: uint64(remaining.Milliseconds()),
+			})
 		}
 	}
-	slices.SortFunc(creators, block.MemberID.Compare)
-	return creators
+	slices.SortFunc(holds, func(a, b wire.Hold) int { return a.Creator.Compare(b.Creator) })
+	return holds
+}
+
+// AdoptHolds takes a sibling's result of ListHolds, if the pacer is new and so has missed the ranges before its start.
+func (p *OldPointerPacer) AdoptHolds(holds []wire.Hold) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.advancedAt.Sub(p.startedAt).Abs() > adoptionPeriod {
+		return
+	}
+	for _, adopted := range holds {
+		releaseAt := p.clock + time.Duration(min(adopted.Milliseconds, math.MaxUint32))*time.Millisecond
+		backlog := p.getBacklog(adopted.Creator)
+		if releaseAt <= backlog.findReleaseTime(Unlimited)+maxReferenceWait {
+			continue
+		}
+		if len(backlog.holds) > 0 {
+			adopted.Sequence = min(adopted.Sequence, backlog.holds[0].sequence)
+		}
+		backlog.checkedAt, backlog.holds = releaseAt, []hold{{adopted.Sequence, releaseAt}}
+	}
 }
 
 // GetLimits returns the highest sequence of creator that an own pointer may name now, and the highest that a reference

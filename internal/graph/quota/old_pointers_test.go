@@ -114,3 +114,21 @@ func TestBlocksThatPointToAFloodAreHeldUntilMostMembersHaveIt(t *testing.T) {
 	f.expectLimits(0, 2, 1+50*160, 1+50*160)
 	f.expectLimits(0, 4, 0, 0)
 }
+
+func TestRestartedPacerAdoptsASiblingsHolds(t *testing.T) {
+	f := newPacerFixture(t, 5)
+	f.pacer.RecordRange(f.chains[2].Extend(7))
+	f.appendFlood(2, 64+3*160)
+	holds := f.pacer.ListHolds()
+	f.pacer = quota.NewOldPointerPacer(f.chains[0].Head().Creator, f, f.now)
+	f.pacer.AdoptHolds(holds)
+	f.appendFlood(2, 160)
+	f.expectLimits(2*time.Second, 2, 7, 7)
+	f.expectLimits(1200*time.Millisecond, 2, 551, 551)
+	f.expectLimits(time.Second, 2, quota.Unlimited, quota.Unlimited)
+
+	// A sibling that checks the pointers later prolongs no hold of a node that has seen them all.
+	f.expectLimits(time.Minute, 2, quota.Unlimited, quota.Unlimited)
+	f.pacer.AdoptHolds(holds)
+	f.expectLimits(0, 2, quota.Unlimited, quota.Unlimited)
+}

@@ -5,7 +5,7 @@ import "github.com/salvora/blocklace/internal/graph/quorum"
 func (r *Replica) createQuorum() {
 	r.quorum = quorum.NewTracker(quorum.Options{
 		Loop: r.options.Loop, Store: r.options.Store, Registry: r.registry, Table: r.table, Self: r.options.Self,
-		Logger: r.options.Logger, Memory: r.options.Memory, Post: r.post, ListHeldCreators: r.oldPointers.ListHeldCreators,
+		Logger: r.options.Logger, Memory: r.options.Memory, Post: r.post, OldPointers: r.oldPointers,
 		IsLowOnSpace: r.ingester.isLowOnSpace,
 		Stages:       r.options.Stages,
 	})

@@ -239,7 +239,11 @@ func (m *Report) code(c *codec) {
 }
 
 func (m *HeldCreators) code(c *codec) {
-	binenc.CodeList(&c.Codec, &m.Creators, MaxMemberCount, c.codeMemberID)
+	binenc.CodeList(&c.Codec, &m.Holds, MaxMemberCount, func(hold *Hold) {
+		c.codeMemberID(&hold.Creator)
+		c.CodeInteger(&hold.Sequence)
+		c.CodeInteger(&hold.Milliseconds)
+	})
 }
 
 func (m *Tick) code(c *codec) {

@@ -104,7 +104,13 @@ type Report struct {
 
 // HeldCreators precedes a Report to a sibling. It names the creators whose latest blocks follow a backlog of pointers to
 // old blocks, which the sibling may still be checking.
-type HeldCreators struct{ Creators []block.MemberID }
+type HeldCreators struct{ Holds []Hold }
+
+// Hold states that the sender points to no block of Creator after Sequence yet, and to all within Milliseconds.
+type Hold struct {
+	Creator                block.MemberID
+	Sequence, Milliseconds uint64
+}
 
 // Tick ends the frame of a node that ticks continuously.
 type Tick struct {

@@ -74,7 +74,7 @@ func listSampleMessages() []Message {
 		&ArchiveDamage{Serial: 7},
 		&FetchCut{FetchID: 8},
 		&FetchTail{FetchID: 8, IntervalMilliseconds: 40},
-		&HeldCreators{Creators: []block.MemberID{{1}}},
+		&HeldCreators{Holds: []Hold{{block.MemberID{1}, 2, 3}}},
 		&FetchBoundary{FetchID: 9, Heads: []block.ID{{Creator: block.MemberID{1}, Sequence: 2, Hash: block.Hash{3}}}},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1, IsIncomplete: true},
