@@ -255,7 +255,10 @@ func (b *Builder) EndStripe() {
 		}
 		yield.ToPoller()
 		stored := extent{b.droppedBytes + start, len(data), sha256.Sum256(data)}
-		stripe.Tiles, b.tileCount = append(stripe.Tiles, Tile{entry.GetBranchKey(), first, entry.Last(), stored}), b.tileCount+1
+		stripe.Tiles, b.tileCount = append(
+			stripe.Tiles,
+			Tile{entry.GetBranchKey(), first, entry.Last(), stored},
+		), b.tileCount+1
 		if b.spans[entry.GetBranchKey()] == nil {
 			b.spans[entry.GetBranchKey()] = &openSpan{first: first}
 		}
