@@ -42,11 +42,11 @@ func (s *Setup) LocateBackup(ctx context.Context) (*logbackup.Location, error) {
 	if s.archiveKey == nil {
 		return nil, nil
 	}
-	objects, err := openStore(ctx, s.archive, s.archive.URL, false)
+	objects, err := s.openStore(ctx, s.archive.URL, false)
 	if err != nil {
 		return nil, err
 	}
-	heads, err := openStore(ctx, s.archive, cmp.Or(s.archive.HeadsURL, s.archive.URL), true)
+	heads, err := s.openStore(ctx, cmp.Or(s.archive.HeadsURL, s.archive.URL), true)
 	directory := archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member)
 	return &logbackup.Location{Objects: objects, Heads: heads, Directory: directory, Key: s.archiveKey}, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/salvora/blocklace/internal/base/objectstore"
@@ -14,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 // minWindowSegmentCount segments fit the local window, since the newest five cannot be deleted.
@@ -30,7 +32,7 @@ func (s *Setup) OpenArchive(ctx context.Context) (*archive.Archive, error) {
 	if !s.archive.IsSet() {
 		return nil, nil
 	}
-	store, err := openStore(ctx, s.archive, s.archive.URL, false)
+	store, err := s.openStore(ctx, s.archive.URL, false)
 	if err != nil {
 		return nil, err
 	}
@@ -64,16 +66,14 @@ func (s *Setup) ProbeArchive(ctx context.Context) error {
 }
 
 // openStore opens the bucket at url or, if that is empty, the archive's directory.
-func openStore(
-	ctx context.Context,
-	settings *config.Archive,
-	url string,
-	refusesVersions bool,
-) (objectstore.Store, error) {
+func (s *Setup) openStore(ctx context.Context, url string, refusesVersions bool) (objectstore.Store, error) {
 	if url == "" {
-		return objectstore.WithTimeouts(objectstore.Directory{FS: vfs.Default, Root: settings.Directory}), nil
+		return objectstore.WithTimeouts(objectstore.Directory{
+			FS: vfs.Default, Root: s.archive.Directory, Subdirectory: archive.GetDirectory(s.Roster.NetworkID(), s.Self.Member),
+			UsageMarker: blockstore.GetFloorPath(filepath.Join(s.dataDirectory, datadir.Graph)),
+		}), nil
 	}
-	bucket, err := openBucket(settings, url, refusesVersions)
+	bucket, err := openBucket(s.archive, url, refusesVersions)
 	if err != nil {
 		return nil, err
 	}

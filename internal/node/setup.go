@@ -31,10 +31,11 @@ type Setup struct {
 	clientAuthorities   *auth.Authorities
 	providerAuthorities *x509.CertPool
 
-	api     *config.API
-	mesh    *config.Mesh
-	graph   *config.Graph
-	archive *config.Archive
+	api           *config.API
+	mesh          *config.Mesh
+	graph         *config.Graph
+	archive       *config.Archive
+	dataDirectory string
 	// archiveKey is nil without a continuous backup.
 	archiveKey []byte
 }
@@ -42,7 +43,12 @@ type Setup struct {
 // LoadSetup reads the files and refuses those that no later event can make
 // usable. It accepts an expired certificate, so that a node starts and can say why it has no links.
 func LoadSetup(settings *config.Config) (*Setup, error) {
-	s := &Setup{mesh: &settings.Mesh, graph: &settings.Graph, archive: &settings.Archive}
+	s := &Setup{
+		mesh:          &settings.Mesh,
+		graph:         &settings.Graph,
+		archive:       &settings.Archive,
+		dataDirectory: settings.DataDirectory,
+	}
 	var err error
 	if s.Roster, err = rosterfile.Load(settings.Genesis, settings.Amendments); err != nil {
 		return nil, fmt.Errorf("genesis or amendments: %w", err)

@@ -23,6 +23,9 @@ const temporarySuffix = ".tmp"
 type Directory struct {
 	FS   vfs.FS
 	Root string
+	// Subdirectory must exist below Root if the file UsageMarker does, which tells an empty mount point from a new store.
+	// Both may be empty.
+	Subdirectory, UsageMarker string
 }
 
 func (d Directory) getPath(name string) string {
@@ -30,8 +33,12 @@ func (d Directory) getPath(name string) string {
 }
 
 func (d Directory) checkRoot() error {
-	if _, err := d.FS.Stat(d.Root); err != nil {
-		return fmt.Errorf("mount or create the directory %s: %w", d.Root, err)
+	required := d.Root
+	if _, err := d.FS.Stat(d.UsageMarker); err == nil && d.UsageMarker != "" {
+		required = d.getPath(d.Subdirectory)
+	}
+	if _, err := d.FS.Stat(required); err != nil {
+		return fmt.Errorf("mount or create the directory %s: %w", required, err)
 	}
 	return nil
 }

@@ -93,6 +93,11 @@ func TestContinuousBackupOutlastsTheLossOfAllDisks(t *testing.T) {
 
 	o.stopAll()
 	runLace(t, "check", "--config", o.Nodes[0].Config)
+	requireNoError(t, os.Rename(settings.Directory, settings.Directory+".volume"))
+	requireNoError(t, os.Mkdir(settings.Directory, 0o700))
+	requireLaceFails(t, "mount or create", "config", "check", "--config", o.Nodes[0].Config)
+	requireNoError(t, os.Remove(settings.Directory)) // It fails if the empty mount point was written to.
+	requireNoError(t, os.Rename(settings.Directory+".volume", settings.Directory))
 	directories, err := filepath.Glob(settings.Directory + "/*/records/*/*")
 	requireNoError(t, err)
 	for _, directory := range directories[:len(directories)/2] {
