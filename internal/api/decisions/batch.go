@@ -60,8 +60,12 @@ func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBackl
 	selected := selection{first: firstSequence, last: block.MaxSequence}
 	for readCount := 0; !selected.isEmpty() && readCount < maxStepRecords; {
 		records, next, err := b.chain.readNext(ctx, &selected, true)
+		var erasedSequences []uint64
 		for i := 0; i < len(records) && err == nil; i++ {
-			err = b.addRecord(ctx, records[i])
+			erasedSequences, err = append(erasedSequences, records[i].ErasedSequences...), b.addRecord(records[i])
+		}
+		if err == nil { // Each read takes a round trip to a sibling.
+			err = b.addErased(ctx, erasedSequences)
 		}
 		if err != nil {
 			return false, err
@@ -76,7 +80,7 @@ func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBackl
 	return !selected.isEmpty(), nil
 }
 
-func (b *batch) addRecord(ctx context.Context, source *record) error {
+func (b *batch) addRecord(source *record) error {
 	b.recorded = source.ID
 	if source.isLostByRestore() {
 		b.position.loss = b.position.loss.extend(source.ID.Sequence, b.keptSequence)
@@ -100,10 +104,7 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 		b.erased = append(b.erased, source)
 		b.unreadErasure = max(b.unreadErasure, source.ErasureSequence)
 	}
-	if err := b.checkErasure(source, b.initialSequence); err != nil {
-		return err
-	}
-	return b.addErased(ctx, source.ErasedSequences)
+	return b.checkErasure(source, b.initialSequence)
 }
 
 // addErased adds those of the own records at sequences that belong to decisions, and are erased.

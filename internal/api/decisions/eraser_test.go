@@ -53,3 +53,22 @@ func TestSweepOfABarredMemberGivesWayToACallAndThenContinues(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestStepReadsTheRecordsOfManyErasuresTogether(t *testing.T) {
+	for _, erasureCount := range []int{10, 100} {
+		n := newWorld(t, 2).startNode()
+		n.waitForTracker()
+		n.Service.stop() // The test reads the records itself.
+		n.worker.Wait()
+		for range erasureCount {
+			n.own.erase(n.propose(nil).Block)
+		}
+		next, _, err := n.tracker.startBatch()
+		must(t, err)
+		n.own.readCount = 0
+		_, err = next.readRecords(t.Context(), 1)
+		if must(t, err); n.own.readCount > 3 || len(next.erased) < erasureCount {
+			t.Errorf("%d reads find %d of %d erased records, expected 3 reads", n.own.readCount, len(next.erased), erasureCount)
+		}
+	}
+}

@@ -18,8 +18,10 @@ import (
 const (
 	// maxForkedAnswers limits how often one verdict of one member is listed from its fork branches.
 	maxForkedAnswers = 16
-	// maxCachedSearches is the size of each of the cache's two generations: about 12 MiB.
-	maxCachedSearches = 32 << 10
+	// Each of the cache's two generations ends at maxCachedSearches, about 12 MiB, or from minCachedSearches on after
+	// generationLifetime. Most decisions have closed by then, and each collection of garbage visits their searches.
+	minCachedSearches, maxCachedSearches = 1 << 10, 32 << 10
+	generationLifetime                   = 30 * time.Second
 )
 
 // Answer is a verdict with what the node knows of its block.
@@ -61,6 +63,8 @@ type finder struct {
 
 	mutex        sync.Mutex
 	recent, aged map[searchKey]search
+	// agedAt is when recent has started.
+	agedAt time.Time
 }
 
 func (f *finder) findTags(ctx context.Context, keys []refindex.Key, since refindex.Position) (refindex.TagPage, error) {
@@ -80,8 +84,9 @@ func (f *finder) loadSearch(key searchKey) search {
 func (f *finder) storeSearch(key searchKey, result search) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.recent == nil || len(f.recent) >= maxCachedSearches {
-		f.recent, f.aged = map[searchKey]search{}, f.recent
+	isExpired := len(f.recent) >= minCachedSearches && time.Since(f.agedAt) >= generationLifetime
+	if f.recent == nil || len(f.recent) >= maxCachedSearches || isExpired {
+		f.recent, f.aged, f.agedAt = map[searchKey]search{}, f.recent, time.Now()
 	}
 	f.recent[key] = result
 }
