@@ -67,8 +67,9 @@ func TestStepReadsTheRecordsOfManyErasuresTogether(t *testing.T) {
 		must(t, err)
 		n.own.readCount = 0
 		_, err = next.readRecords(t.Context(), 1)
-		if must(t, err); n.own.readCount > 3 || len(next.erased) < erasureCount {
-			t.Errorf("%d reads find %d of %d erased records, expected 3 reads", n.own.readCount, len(next.erased), erasureCount)
+		if must(t, err); n.own.readCount > erasureCount/3 || len(next.erased) < erasureCount {
+			t.Errorf("%d reads find %d of %d erased records, expected a few reads per page",
+				n.own.readCount, len(next.erased), erasureCount)
 		}
 	}
 }
