@@ -5,6 +5,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+
+	"github.com/salvora/blocklace/internal/base/yield"
 )
 
 // Transaction keeps its changes in memory. It treats an unreadable node as empty, and then fails as a whole.
@@ -33,6 +35,7 @@ func (t *Transaction) readChild(parent *entry) *node {
 	if parent.child != nil {
 		return parent.child
 	}
+	yield.ToPoller()
 	child, err := readNode(t.file, decodePointer(parent.value))
 	if err != nil {
 		t.err = cmp.Or(t.err, err)
