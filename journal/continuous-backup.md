@@ -37,4 +37,17 @@ Two organizations on four cores, the archive in a local directory:
 | Their restore on all three nodes, two runs | 5 s, and ready after 16 s |
 | An erasure among them reaches the backup | Within 2 s, three times |
 
-Not measured: a remote store. The simulator does not run this; `TestFaultsAndLeaderChangesLoseNoCompleteRound` has the failing store and deposed leaders.
+[performance.md](../docs/performance.md#disasters) has the figures with a remote store. The first seven of those runs found [bug 990](bugs/990-restore-undoes-the-last-erasure.md);
+the restore of 2 million records and the CPU time were measured just before its fix. The graph of that restore had only those records, and the store had no TLS.
+
+## In the simulator
+
+A round makes concurrent requests and draws random keys, so it cannot be a job of an event loop, and as one atomic step it would hide every race between leaders. It runs as a
+coroutine instead. Requests for heads, which are sequential, take simulated time and can land after their process has died. All other requests between two of those share one
+fault, so their order does not matter. The scrub's random start became a function of the time.
+
+The first 60 seeds found one defect. A restore that does not know the backup's cluster ID can draw an earlier one under a wrong clock. The leader then rightly left the backup
+alone, but named no remedy. The next 600 passed, 331 with a restore from the backup. Two planted bugs, an erasure that keeps a key and a head that is never deleted, fail the
+first and the second seed.
+
+The simulator's store is strongly consistent, and its logs are too short for a round to end before the log does, or for chunks to be merged by count.
