@@ -31,25 +31,32 @@ func HashRange(r Range) (*HashedRange, error) { return RestoreHashedRange(r, nil
 // RestoreHashedRange is HashRange for a range that was hashed before. It trusts
 // knownHashes to be those of the first blocks of r, and takes ownership of them.
 func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
-	if err := r.checkLimits(); err != nil {
+	hashed := new(HashedRange)
+	if err := hashed.initialize(&r, knownHashes); err != nil {
 		return nil, err
-	}
-	hashed := &HashedRange{Range: r, Hashes: knownHashes[:0]}
-	if cap(knownHashes) < r.Count {
-		hashed.Hashes = make([]Hash, 0, r.Count)
-	}
-	if err := hashed.hashBodies(r.Bodies, &hashed.PreviousHash, r.Count, knownHashes); err != nil {
-		return nil, err
-	}
-	if len(hashed.Hashes) < r.Count {
-		return nil, fmt.Errorf(
-			"%w: range ends before the body of block %s:%d",
-			ErrMalformed,
-			r.Creator,
-			r.First+uint64(len(hashed.Hashes)),
-		)
 	}
 	return hashed, nil
+}
+
+// Reset makes r the result of HashRange(*signed), and reuses the memory of r.Hashes. Nothing may use r's earlier value.
+// After an error r is only fit for another Reset.
+func (r *HashedRange) Reset(signed *Range) error { return r.initialize(signed, r.Hashes[:0]) }
+
+func (r *HashedRange) initialize(signed *Range, knownHashes []Hash) error {
+	if err := signed.checkLimits(); err != nil {
+		return err
+	}
+	*r = HashedRange{Range: *signed, Hashes: knownHashes[:0]}
+	if cap(knownHashes) < r.Count {
+		r.Hashes = make([]Hash, 0, r.Count)
+	}
+	if err := r.hashBodies(r.Bodies, &r.PreviousHash, r.Count, knownHashes); err != nil {
+		return err
+	}
+	if count := uint64(len(r.Hashes)); count < uint64(r.Count) {
+		return fmt.Errorf("%w: range ends before the body of block %s:%d", ErrMalformed, r.Creator, r.First+count)
+	}
+	return nil
 }
 
 // Extend validates, hashes and appends the bodies of the blocks that follow r. It

@@ -42,6 +42,7 @@ var ErrDeferred = errors.New("the group cannot be stored yet")
 // Each creator's entries are in order. See IsDrainIncomplete.
 func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	g.drainCount, g.drainedBytes = g.drainCount+1, 0
+	g.listTargets()
 	for _, pending := range g.order {
 		for len(pending.entries) > 0 && !g.IsDrainIncomplete() && pending.getGroup().blockedDrain != g.drainCount {
 			if err := g.closeGroup(pending.group, commit); err != nil {
@@ -49,7 +50,14 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 			}
 		}
 	}
-	g.order = slices.DeleteFunc(g.order, func(pending *queue) bool { return len(pending.entries) == 0 })
+	g.order = slices.DeleteFunc(g.order, func(pending *queue) bool {
+		if len(pending.entries) > 0 {
+			return false
+		}
+		*pending = queue{}
+		g.freeQueues.Release(pending)
+		return true
+	})
 	g.detachFromFrames()
 	return nil
 }
@@ -102,7 +110,7 @@ func (g *Gate) findDependency(current *group) (dependency *group, isBlocked bool
 			return nil, true
 		}
 		dependent := current.unchecked[0]
-		target, hasTarget := dependent.findNextTarget(g.view)
+		target, hasTarget := dependent.findNextTarget()
 		if !hasTarget {
 			current.unchecked = current.unchecked[1:]
 			continue
@@ -169,7 +177,7 @@ func (g *Gate) commitGroup(closed *group, commit func(group []*Entry) error) err
 // getGroup returns the group of the queue's first entry.
 func (q *queue) getGroup() *group {
 	if q.group == nil {
-		q.group = &group{queueBuffer: [1]*queue{q}}
+		q.group, q.groupBuffer = &q.groupBuffer, group{queueBuffer: [1]*queue{q}}
 		q.group.queues, q.group.unchecked = q.group.queueBuffer[:], q.group.uncheckedBuffer[:0]
 		q.group.includePrefix(q, 1)
 	}

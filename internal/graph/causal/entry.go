@@ -20,7 +20,7 @@ type Entry struct {
 	// Cost is what the creator's account pays when the range commits.
 	Cost int64
 
-	ownsBodies bool // Range.Bodies no longer aliases a received frame
+	ownsBodies bool // Range has its own copies of Bodies and Hashes
 	// targets lists the pointers that are not known to be in the store, once areTargetsListed is set. The first
 	// groupedTargetCount of them point into the entry's group.
 	targets            []block.ID
@@ -38,10 +38,7 @@ func (e *Entry) containsBlock(id block.ID) bool {
 }
 
 // findNextTarget returns a pointer that is not yet known to lead into the store or into the entry's group.
-func (e *Entry) findNextTarget(view blockstore.View) (target block.ID, hasTarget bool) {
-	if !e.areTargetsListed {
-		e.targets, e.areTargetsListed = listUnstoredTargets(&e.Range.Range, view), true
-	}
+func (e *Entry) findNextTarget() (target block.ID, hasTarget bool) {
 	if e.groupedTargetCount == len(e.targets) {
 		return block.ID{}, false
 	}
@@ -57,18 +54,33 @@ func (e *Entry) markTargetStored() {
 // markTargetGrouped skips the result of findNextTarget for as long as the entry's group lasts.
 func (e *Entry) markTargetGrouped() { e.groupedTargetCount++ }
 
-// listUnstoredTargets returns the pointers of source, from the first that view lacks.
-func listUnstoredTargets(source *block.Range, view blockstore.View) (targets []block.ID) {
-	skipCount, areAllStored := view.WithArchiveBudget().CountHeldPointers(source, 0)
-	if areAllStored {
-		return nil
+// listTargets sets the targets of the entries that were added since the last drain. It looks up the pointers of all of
+// them together, so that the cache misses overlap.
+func (g *Gate) listTargets() {
+	var ids [blockstore.MaxMatchCount]block.ID
+	var owners [blockstore.MaxMatchCount]*Entry
+	count := 0
+	lookUpBatch := func() {
+		isMatched := g.view.MatchRecentBlocks(ids[:count])
+		for index, owner := range owners[:count] {
+			if !isMatched[index] {
+				owner.targets = append(owner.targets, ids[index])
+			}
+		}
+		count = 0
 	}
-	for _, pointer := range source.Pointers() {
-		if skipCount > 0 {
-			skipCount--
-		} else {
-			targets = append(targets, pointer.ID)
+	for _, entry := range g.unlisted {
+		entry.targets, entry.areTargetsListed = nil, true
+		for _, pointer := range entry.Range.Pointers() {
+			ids[count], owners[count] = pointer.ID, entry
+			if count++; count == len(ids) {
+				lookUpBatch()
+			}
 		}
 	}
-	return targets
+	if count > 0 {
+		lookUpBatch()
+	}
+	clear(g.unlisted)
+	g.unlisted = g.unlisted[:0]
 }

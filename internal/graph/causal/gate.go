@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/freelist"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
@@ -49,6 +50,8 @@ type queue struct {
 	hasArchiveBacklog bool
 	// entryBuffer backs entries while there is one, as there mostly is.
 	entryBuffer [1]*Entry
+	// groupBuffer backs a group that starts in this queue. Its other queues leave it together with this one.
+	groupBuffer group
 }
 
 // Gate holds the pending set. It is not safe for concurrent use.
@@ -63,6 +66,9 @@ type Gate struct {
 	drainedBytes  int // by the last Drain
 	checkCount    uint64
 	commitBuffer  []*Entry
+	// unlisted has the entries whose areTargetsListed is not set.
+	unlisted   []*Entry
+	freeQueues freelist.List[queue]
 }
 
 // NewGate returns an empty gate in front of the committed view of a store.
@@ -166,14 +172,17 @@ func (g *Gate) Add(entry *Entry) bool {
 		return false
 	}
 	if pending == nil {
-		pending = &queue{creator: creator}
-		pending.entries = pending.entryBuffer[:0]
+		pending = g.freeQueues.Take()
+		pending.creator, pending.entries = creator, pending.entryBuffer[:0]
 		g.queues[creator] = pending
 		g.order = append(g.order, pending)
 	}
 	pending.entries = append(pending.entries, entry)
 	g.updateByteCounts(pending, entry.countBytes())
 	pending.cost += entry.Cost
+	if !entry.areTargetsListed {
+		g.unlisted = append(g.unlisted, entry)
+	}
 	return true
 }
 
@@ -269,19 +278,20 @@ func (g *Gate) TakeAll() []*Entry {
 		entries = append(entries, pending.entries...)
 	}
 	clear(g.queues)
-	g.order, g.evicted, g.pendingBytes = nil, nil, 0
+	g.order, g.unlisted, g.evicted, g.pendingBytes = nil, nil, nil, 0
 	return entries
 }
 
-// detachFromFrames copies the bodies of entries that stay pending, so that a
-// small entry cannot keep a large frame in memory.
+// detachFromFrames copies the bodies and hashes of entries that stay pending, so that a
+// small entry cannot keep a large frame or buffer in memory.
 func (g *Gate) detachFromFrames() {
 	for _, pending := range g.order {
 		for _, entry := range slices.Backward(pending.entries) {
 			if entry.ownsBodies {
 				break
 			}
-			entry.Range.Bodies, entry.ownsBodies = bytes.Clone(entry.Range.Bodies), true
+			entry.Range.Bodies, entry.Range.Hashes = bytes.Clone(entry.Range.Bodies), slices.Clone(entry.Range.Hashes)
+			entry.ownsBodies = true
 		}
 	}
 }

@@ -20,7 +20,6 @@ func (g *Gate) prefetchTargets(blocked *Entry) {
 		if distance++; distance > maxPrefetchDistance {
 			return
 		}
-		entry.findNextTarget(g.view)
 		for _, target := range entry.targets[entry.groupedTargetCount:] {
 			if view.IsBelowFloor(target.Creator, target.Sequence) && view.NeedsArchive(target) {
 				if _, err := view.Contains(target); err != nil {

@@ -74,6 +74,8 @@ type memberState struct {
 	// historySequence ends the history that a new node is loading, or is 0.
 	historySequence uint64
 	pacing          pacingState
+	// latestBranch is that of the member's last stored range.
+	latestBranch branchCost
 }
 
 // setQuota follows the change of standingLimit.

@@ -165,7 +165,7 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 			continue
 		}
 		cost := creator.computeCost(signed)
-		l.tips.recordRange(signed, cost)
+		l.tips.recordRange(creator, signed, cost)
 		// What a pack brings beyond the balance is sponsored or exempt.
 		if isLive || creator.account.getBalance() > 0 {
 			creator.account.usedBytes += cost

@@ -117,8 +117,8 @@ func (c *connection) isNearbySibling() bool {
 	return c.neighbor.IsSibling() && c.link.RoundTrip() < siblingTimeout
 }
 
-// readMessage returns the next received message and its size, or nil.
-func (c *connection) readMessage() (message wire.Message, size int, err error) {
+// readMessage returns the next received message and its size, or nil. It decodes a Range into buffer, and returns that.
+func (c *connection) readMessage(buffer *wire.Range) (message wire.Message, size int, err error) {
 	if len(c.unread) == 0 && !c.isClosed {
 		c.unread = c.link.Receive()
 		c.frameBytes = len(c.unread)
@@ -127,6 +127,10 @@ func (c *connection) readMessage() (message wire.Message, size int, err error) {
 	if size == 0 {
 		c.unread = nil
 		return nil, 0, nil
+	}
+	if rest, isRange := wire.CutRange(c.unread, &buffer.Range); isRange {
+		c.unread = rest
+		return buffer, size - len(rest), nil
 	}
 	message, c.unread, err = wire.Decode(c.unread, c.link.Version())
 	// A pack waits in memory, and its credit covers only its own bytes.

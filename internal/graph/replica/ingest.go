@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/freelist"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -53,6 +54,10 @@ type ingester struct {
 
 	creators []creatorInflow
 	staged   []stagedRange
+	// committed has the entries of the running drain, whose objects then go to the free lists.
+	committed   []*causal.Entry
+	freeRanges  freelist.List[block.HashedRange]
+	freeEntries freelist.List[causal.Entry]
 	// successorCount is the number of staged ranges that continue another.
 	successorCount int
 	// checks is the buffer of verifyStaged.
@@ -189,7 +194,8 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	} else if err != nil {
 		return nil //nolint:nilerr // As above.
 	}
-	entry := &causal.Entry{Range: signed, Credential: credential, ArrivedAt: now, Cost: in.quotas.ComputeCost(signed)}
+	entry := in.freeEntries.Take()
+	*entry = causal.Entry{Range: signed, Credential: credential, ArrivedAt: now, Cost: in.quotas.ComputeCost(signed)}
 	if !in.gate.Add(entry) {
 		// The step's earlier ranges may be what fills the quota.
 		in.earlyDrainCount++
@@ -293,12 +299,30 @@ func (in *ingester) drainGate(now time.Time) {
 			in.getInflow(creator).hasExpired = false
 			in.table.RecordCommit(creator, entry.Range.Last())
 			in.table.Forward(creator, &entry.Range.Range)
+			in.committed = append(in.committed, entry)
 		}
 		return nil
 	})
 	if err != nil {
 		in.fail(err)
 	}
+	in.recycleCommitted()
+}
+
+// recycleCommitted releases the objects of the committed ranges. A staged copy may still point to one, after an early
+// drain, but no range is staged before that copy is gone.
+func (in *ingester) recycleCommitted() {
+	// maxRecycledHashCount bounds the memory of freeRanges.
+	const maxRecycledHashCount = 256
+	for _, entry := range in.committed {
+		if cap(entry.Range.Hashes) <= maxRecycledHashCount {
+			in.freeRanges.Release(entry.Range)
+		}
+		*entry = causal.Entry{}
+		in.freeEntries.Release(entry)
+	}
+	clear(in.committed)
+	in.committed = in.committed[:0]
 }
 
 // appendGroup is the only way into the store.

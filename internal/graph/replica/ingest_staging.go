@@ -68,7 +68,7 @@ func (c *creatorInflow) findStagedCopy(signed *block.Range) *block.HashedRange {
 }
 
 // stageRange hashes a received range, unless it is a second copy of a recent one. An error is the sender's fault.
-func (in *ingester) stageRange(sender *connection, signed *block.Range, now time.Time) (err error) {
+func (in *ingester) stageRange(sender *connection, signed *block.Range, now time.Time) error {
 	creator, isKnown := in.table.FindCreator(signed.Creator)
 	if !isKnown {
 		return nil // a missing roster update, not an invalid block
@@ -101,7 +101,8 @@ func (in *ingester) stageRange(sender *connection, signed *block.Range, now time
 	}
 	staged := stagedRange{sender: sender, creator: creator, hashed: inflow.findStagedCopy(signed), readAt: now}
 	if staged.isCopy = staged.hashed != nil; !staged.isCopy {
-		if staged.hashed, err = block.HashRange(*signed); membership.IsUndecidable(err) {
+		staged.hashed = in.freeRanges.Take()
+		if err := staged.hashed.Reset(signed); membership.IsUndecidable(err) {
 			in.registry.RecordUnreadable(err)
 			return nil
 		} else if err != nil {

@@ -49,7 +49,8 @@ type receiver struct {
 	onMessage  func()
 
 	// hasUnread means that a link's budget has run out before its queue. The ticker clears it.
-	hasUnread bool
+	hasUnread   bool
+	rangeBuffer wire.Range
 }
 
 // receiveFromLinks stages the ranges, and handles the other messages, that have arrived. With isPolling, the peers' links
@@ -87,7 +88,7 @@ func (r *receiver) receiveMessages(sender *connection, now time.Time) (hasBacklo
 		if r.links.budget.IsOverdrawn(sender.link.Peer().Member) {
 			return false // The heartbeat reads on.
 		}
-		message, size, err := sender.readMessage()
+		message, size, err := sender.readMessage(&r.rangeBuffer)
 		if message == nil && err == nil {
 			return false
 		}

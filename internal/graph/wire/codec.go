@@ -60,6 +60,19 @@ func Decode(frame []byte, version protocol.Version) (message Message, rest []byt
 	return message, c.Input.Rest(), nil
 }
 
+// CutRange is Decode for a frame that starts with a Range, which it stores in signed. It allocates nothing. It returns
+// false for any other frame, and for a malformed Range, whose error Decode reports.
+func CutRange(frame []byte, signed *block.Range) (rest []byte, isRange bool) {
+	if len(frame) == 0 || frame[0] != typeRange {
+		return frame, false
+	}
+	var err error
+	if *signed, rest, err = block.DecodeRange(frame[1:]); err != nil {
+		return frame, false
+	}
+	return rest, true
+}
+
 func hasType(version protocol.Version, messageType byte) bool {
 	isDefined := int(messageType) < len(constructors) && constructors[messageType] != nil
 	return isDefined && (messageType <= lastVersion4Type || version >= protocol.V5)
