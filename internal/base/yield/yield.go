@@ -1,6 +1,7 @@
 // Package yield lets a long computation on a process's only P give way to packets and completed fsyncs. The runtime
 // polls for those only when no goroutine is runnable, or every 10 ms, and runtime.Gosched leaves its caller runnable.
-// So each of an append's three or more wake-ups would wait for a whole tick. See journal/append-path.md.
+// So each of an append's three or more wake-ups would wait for a whole tick. So would the other threads of the core
+// that an append needs: the kernel's fsync worker, and a client, proxy or tunnel. See journal/yielding-the-core.md.
 package yield
 
 import (
@@ -10,8 +11,15 @@ import (
 	"time"
 )
 
-// minInterval keeps the yields, of 1 to 5 µs each, below 2% of the computation.
-const minInterval = 300 * time.Microsecond
+// minInterval keeps the yields, of 1 to 2 µs each if nothing waits, below 2% of the computation.
+const minInterval = 150 * time.Microsecond
+
+// The goroutines of one round of a yield can wake a thread, and that thread further goroutines. So a yield has up to
+// maxRoundCount rounds, unless it has taken maxRepeatedWait.
+const (
+	maxRoundCount   = 4
+	maxRepeatedWait = time.Millisecond
+)
 
 // maxInterval is two of the runtime's time slices.
 const maxInterval = 20 * time.Millisecond
@@ -20,15 +28,16 @@ var (
 	isEnabled atomic.Bool
 	startedAt = time.Now()
 	// dueAt is the time since startedAt before which no goroutine yields.
-	dueAt     atomic.Int64
-	getWaiter = sync.OnceValue(newWaiter)
+	dueAt             atomic.Int64
+	getWaiter         = sync.OnceValue(newWaiter)
+	getReadinessCheck = sync.OnceValue(newReadinessCheck)
 )
 
 // SetEnabled states whether the process has one P. Until then ToPoller does nothing.
 func SetEnabled(hasOneP bool) { isEnabled.Store(hasOneP) }
 
-// ToPoller runs the goroutines that wait for a ready descriptor, unless that has just happened. The caller must hold
-// no lock that they need.
+// ToPoller runs the threads that wait for the core and the goroutines that wait for a ready descriptor, unless that has
+// just happened. The caller must hold no lock that they need.
 func ToPoller() {
 	if !isEnabled.Load() {
 		return
@@ -37,10 +46,17 @@ func ToPoller() {
 	if start < time.Duration(dueAt.Load()) {
 		return
 	}
-	getWaiter()()
-	runtime.Gosched() // The poller may have put this goroutine before the others.
-	// Goroutines that never yield take whole time slices, so the caller gets as long as they have had.
-	end := time.Since(startedAt)
+	wait, isReady := getWaiter(), getReadinessCheck()
+	end := start
+	for round, hasWaited := 0, true; hasWaited && round < maxRoundCount && end-start < maxRepeatedWait; round++ {
+		yieldCore()
+		if hasWaited = isReady(); hasWaited {
+			wait()
+		}
+		runtime.Gosched() // This runs due timers, and the poller may have put this goroutine before the others.
+		end = time.Since(startedAt)
+	}
+	// Goroutines and threads that never yield take whole time slices, so the caller gets as long as they have had.
 	dueAt.Store(int64(end + min(max(end-start, minInterval), maxInterval)))
 }
 

@@ -14,6 +14,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -27,6 +28,8 @@ const (
 	minValidCount = 16
 	// Each check allows for building entriesPerCheck entries, which take about as long as it does.
 	entriesPerCheck = 32
+	// checksPerYield take about 50 µs.
+	checksPerYield = 4
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
@@ -123,6 +126,9 @@ func (v *Verifier) verifyWithTables(checks []block.SignatureCheck) []bool {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	for index := range checks {
+		if index%checksPerYield == checksPerYield-1 {
+			yield.ToPoller() // Other goroutines never wait for the mutex while it has a reader.
+		}
 		if found := v.tables[checks[index].Key]; found != nil {
 			found.usedAt.Store(checkCount)
 			current.add(checks, index, v.networkID, v.baseTable, found.table)
