@@ -38,6 +38,15 @@ type Trigger struct {
 	lateness time.Duration
 	// wasRestarted is set if RunNow has come before the scheduled run.
 	wasRestarted bool
+	// delayedRun is the last run that Fire has scheduled with a delay, or nil.
+	delayedRun atomic.Pointer[delayedRun]
+}
+
+// delayedRun is a run of a Trigger that waits for a timer.
+type delayedRun struct {
+	cancel func()
+	// isOver belongs to the loop. It is set once the run has started or is canceled.
+	isOver bool
 }
 
 // NewTrigger returns a Trigger that runs callback on loop at most once per interval.
@@ -59,7 +68,14 @@ func (t *Trigger) Fire() {
 	t.dueAt = t.loop.Now()
 	if delay := t.GetEarliestRun().Sub(t.dueAt); delay > 0 {
 		t.dueAt = t.dueAt.Add(delay)
-		t.loop.PostAfter(delay, t.run)
+		delayed := new(delayedRun)
+		delayed.cancel = t.loop.PostAfter(delay, func() {
+			if !delayed.isOver {
+				delayed.isOver = true
+				t.run()
+			}
+		})
+		t.delayedRun.Store(delayed)
 		return
 	}
 	t.loop.Post(t.run)
@@ -86,15 +102,26 @@ func (t *Trigger) GetLateness() time.Duration { return t.lateness }
 func (t *Trigger) RunNow() {
 	t.lastRun.Store(new(t.loop.Now()))
 	t.lateness, t.wasRestarted = 0, t.scheduled.Load()
+	// The timer would wake the loop only to schedule another.
+	if delayed := t.delayedRun.Swap(nil); delayed != nil && !delayed.isOver {
+		delayed.isOver = true
+		delayed.cancel()
+		t.reschedule()
+	}
 	t.callback()
+}
+
+// reschedule moves the scheduled run to the end of the interval that RunNow has started.
+func (t *Trigger) reschedule() {
+	t.wasRestarted = false
+	t.scheduled.Store(false)
+	t.Fire()
 }
 
 func (t *Trigger) run() {
 	now := t.loop.Now()
 	if t.wasRestarted {
-		t.wasRestarted = false
-		t.scheduled.Store(false)
-		t.Fire()
+		t.reschedule()
 		return
 	}
 	t.lateness = max(now.Sub(t.dueAt), 0)

@@ -38,6 +38,7 @@ type connection struct {
 	unread            []byte // the rest of a received frame
 	frameBytes        int    // of that whole frame
 	unsent            []byte // the next frame
+	hasUnsentControl  bool   // unsent has a message other than a Range
 	blockedFlushCount int
 	isClosed          bool
 	isPolled          bool
@@ -63,6 +64,8 @@ type connection struct {
 
 // Send implements wire.Outbox.
 func (c *connection) Send(message wire.Message) {
+	_, isRange := message.(*wire.Range)
+	c.hasUnsentControl = c.hasUnsentControl || !isRange
 	c.unsent = wire.Append(c.unsent, c.link.Version(), message)
 	if len(c.unsent) >= splitFrameBytes {
 		c.flush()
@@ -90,7 +93,7 @@ func (c *connection) flush() {
 	if !c.isClosed {
 		c.link.Send(c.unsent)
 	}
-	c.unsent = c.unsent[:0]
+	c.unsent, c.hasUnsentControl = c.unsent[:0], false
 }
 
 func (c *connection) close(reason error) {

@@ -66,7 +66,9 @@ type ingester struct {
 	earlyDrainCount int
 	hasActivity     bool   // a range was staged since the last takeActivity
 	admittedCount   uint64 // since the last takeAdmittedCount
-	hasFailed       bool
+	// hasUrgentForward means that a range which no sibling has sent was queued for one. The ticker clears it.
+	hasUrgentForward bool
+	hasFailed        bool
 	// refusedBytes is the size of the last group that had no space, or 0.
 	refusedBytes int64
 	publishedAt  time.Time // of the last range without a sender
@@ -218,8 +220,8 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	})
 	in.recordEvictions()
 	in.recordDelivery(staged, true, now)
-	if in.mayForwardEarly(staged) {
-		in.table.Forward(staged.creator, &entry.Range.Range)
+	if in.mayForwardEarly(staged) && in.table.Forward(staged.creator, &entry.Range.Range) {
+		in.hasUrgentForward = in.hasUrgentForward || staged.sender == nil || !staged.sender.neighbor.IsSibling()
 	}
 	return nil
 }

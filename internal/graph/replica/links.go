@@ -69,9 +69,10 @@ func (s *linkSet) doSiblingsTakeUnverified() bool {
 	})
 }
 
-func (s *linkSet) flushSiblings() {
+// flushSiblings sends the siblings' frames. Without areRangesUrgent it leaves those that have nothing but ranges.
+func (s *linkSet) flushSiblings(areRangesUrgent bool) {
 	for _, open := range s.open {
-		if open.neighbor.IsSibling() {
+		if open.neighbor.IsSibling() && (areRangesUrgent || open.hasUnsentControl) {
 			open.flush()
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// A node ticks continuously after continuousTickCount ticks in a row have brought ranges, and
 	// until as many have not. Otherwise it sleeps until a frame arrives.
 	continuousTickCount = 4
+	// minStallLateness exceeds the slack of the timers.
+	minStallLateness = 2 * time.Millisecond
 	// maxSyncWait exceeds an fsync on a healthy disk and a stall.
 	maxSyncWait = 100 * time.Millisecond
 )
@@ -62,8 +64,9 @@ type ticker struct {
 	cancelSyncWait func()
 	// lateness is how long after it was due the current tick started.
 	lateness time.Duration
-	// isWaiting is set between the phases.
-	isWaiting bool
+	// isWaiting is set between the phases, and cancelSiblingTimeout valid.
+	isWaiting            bool
+	cancelSiblingTimeout func()
 	// streak counts the recent ticks with ranges; the last was at rangesAt.
 	streak   int
 	rangesAt time.Time
@@ -184,7 +187,9 @@ func (t *ticker) startTick() {
 		return
 	}
 	t.measureLateness(now)
-	t.links.drainSiblingSockets()
+	if t.lateness >= minStallLateness || !t.isContinuous {
+		t.links.drainSiblingSockets()
+	}
 	t.receiver.receiveFromLinks(false, t.isContinuous, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
@@ -193,10 +198,13 @@ func (t *ticker) startTick() {
 	if isSentUnverified {
 		t.sender.sendToLinks(true, &t.tickState, now)
 	}
+	t.ingester.hasUrgentForward = false
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
 	if isSentUnverified {
-		t.links.flushSiblings() // There is seldom anything: a subscription, or a range from outside the tree.
+		// There is seldom anything urgent: a subscription, or a range from outside the tree. A range of one sibling
+		// waits for the next tick, since it is the other's second copy.
+		t.links.flushSiblings(t.ingester.hasUrgentForward)
 	} else if t.isContinuous {
 		t.sender.sendToLinks(true, &t.tickState, now)
 	}
@@ -206,7 +214,7 @@ func (t *ticker) startTick() {
 	}
 	t.isWaiting, t.workDuration = true, t.loop.Now().Sub(now)
 	number := t.number
-	t.loop.PostAfter(siblingTimeout, func() {
+	t.cancelSiblingTimeout = t.loop.PostAfter(siblingTimeout, func() {
 		if t.isWaiting && t.number == number && !t.host.isStopped() {
 			now := t.loop.Now()
 			t.links.drainSiblingSockets()
@@ -218,7 +226,10 @@ func (t *ticker) startTick() {
 
 // finishTick runs the second phase. startedAt is when the loop began the work that is not yet in workDuration.
 func (t *ticker) finishTick(startedAt time.Time) {
-	t.isWaiting = false
+	if t.isWaiting {
+		t.isWaiting = false
+		t.cancelSiblingTimeout()
+	}
 	if t.isContinuous {
 		// The peers need not wait for the store. What the commit adds for them goes with the next tick.
 		t.ingester.admitStaged(startedAt)

@@ -24,27 +24,29 @@ func (t *Table) RecordCommit(index int, last uint64) {
 
 // Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
 // range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.
-func (t *Table) Forward(index int, signed *block.Range) { t.forward(index, signed, true) }
+func (t *Table) Forward(index int, signed *block.Range) (isSentToSibling bool) {
+	_, isSentToSibling = t.forward(index, signed, true)
+	return isSentToSibling
+}
 
 // forward reports whether every subscriber could take the range.
-func (t *Table) forward(index int, signed *block.Range, isVerified bool) (isComplete bool) {
+func (t *Table) forward(index int, signed *block.Range, isVerified bool) (isComplete, isSentToSibling bool) {
 	isComplete = true
-	// The buffer saves an allocation per range.
-	t.forwarded.Range = *signed
-	defer func() { t.forwarded.Range.Bodies = nil }()
 	for _, neighbor := range t.creators[index].subscribers {
 		switch route := &neighbor.routes[index]; {
 		case !isVerified && !neighbor.TakesUnverified():
 			isComplete = false
 		case route.cursor >= signed.Last():
 		case route.cursor >= signed.First-1 && neighbor.hasRoom():
+			t.forwarded.Range = *signed // The buffer saves an allocation per range.
 			neighbor.outbox.Send(&t.forwarded)
-			route.cursor = signed.Last()
+			t.forwarded.Range.Bodies = nil
+			route.cursor, isSentToSibling = signed.Last(), isSentToSibling || neighbor.isSibling
 		default:
 			neighbor.isLagging = true
 		}
 	}
-	return isComplete
+	return isComplete, isSentToSibling
 }
 
 // hasRoom reports whether the link takes a further range. A congested node does not wait for its siblings to

@@ -18,7 +18,8 @@ func (n *Neighbor) ForwardUnverified(index int, signed *block.Range) (isComplete
 	if creator := &n.table.creators[index]; n.isSibling || n != creator.parent && n != creator.secondParent {
 		return false
 	}
-	return n.table.forward(index, signed, false)
+	isComplete, _ = n.table.forward(index, signed, false)
+	return isComplete
 }
 
 // Retract makes the siblings wait again for what follows a creator's received ranges.
