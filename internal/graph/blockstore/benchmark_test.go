@@ -104,16 +104,16 @@ func BenchmarkTickWithColdCaches(b *testing.B) {
 			var lookupTime, appendTime time.Duration
 			for i := start; i < start+tickRangeCount; i++ {
 				arrived := must(block.HashRange(ranges[i].Range))
-				var pointers []block.Pointer
+				var targets []block.ID
 				for _, reach := range []int{600, 600, 15_000, 15_000}[:3+i%2] {
-					pointers = append(pointers, block.Pointer{ID: drawTarget(i, reach), Kind: block.PointerReference})
+					targets = append(targets, drawTarget(i, reach))
 				}
-				slices.SortFunc(pointers, func(a, b block.Pointer) int { return a.ID.Compare(b.ID) })
-				source := extendUnsigned(block.ID{Creator: block.MemberID{7: 1}}, 1, 0, slices.Compact(pointers)...)
 				startedAt := time.Now()
 				_, _ = view.CredentialAt(view.Head(arrived.Creator))
-				if _, areAllHeld := view.CountHeldPointers(&source.Range, 0); !areAllHeld {
-					b.Fatalf("a target of %v is not held", pointers)
+				for _, target := range view.RemoveRecentBlocks(targets) {
+					if !must(view.Contains(target)) {
+						b.Fatalf("the target %s is not held", target)
+					}
 				}
 				lookedUpAt := time.Now()
 				err := store.Append([]*block.HashedRange{arrived}, startedAt)

@@ -89,10 +89,6 @@ func TestPointersThatReachMillionsOfBlocksBackAreCheckedWithoutReading(t *testin
 		if kept := view.RemoveRecentBlocks([]block.ID{held, absent}); !slices.Equal(kept, []block.ID{absent}) {
 			t.Fatalf("RemoveRecentBlocks = %v, expected only %s", kept, absent)
 		}
-		source := extendUnsigned(view.Head(block.MemberID{2}), 1, 0, block.Pointer{ID: held}, block.Pointer{ID: absent})
-		if count, _ := view.CountHeldPointers(&source.Range, 0); count != 1 {
-			t.Fatalf("CountHeldPointers = %d, expected 1", count)
-		}
 	}
 	if readCount := fileSystem.readCount.Load(); readCount != 0 {
 		t.Errorf("the checks made %d reads, expected none", readCount)

@@ -8,42 +8,34 @@ import (
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
-func TestCountHeldPointersStopsAtTheFirstThatIsNotHeld(t *testing.T) {
-	const pointerCount = 2*pointerBatchLength + 3
+func TestMatchRecentBlocksMatchesOnlyHashesInMemory(t *testing.T) {
 	store := openStore(t, simdisk.New(0).FS(), 0)
 	view := store.Committed()
-	held := extendUnsigned(view.Head(block.MemberID{1}), pointerCount, 0)
+	held := extendUnsigned(view.Head(block.MemberID{1}), MaxMatchCount, 0)
 	appendRanges(t, store, held)
 	for _, isEvicted := range []bool{false, true} {
 		if isEvicted {
 			store.graph.chains[held.Creator].hashes = hashWindow{}
 		}
-		for wrongIndex := range pointerCount + 1 {
-			pointers := make([]block.Pointer, pointerCount)
-			for i := range pointers {
-				id := block.ID{Creator: held.Creator, Sequence: uint64(i + 1), Hash: held.Hashes[i]}
-				if i == wrongIndex {
-					id.Hash[len(id.Hash)-1]++
-				}
-				pointers[i] = block.Pointer{ID: id, Kind: block.PointerReference}
+		for wrongIndex := range MaxMatchCount {
+			var expected [MaxMatchCount]bool
+			ids := slices.Collect(held.KeptIDs())
+			for index, id := range ids {
+				expected[index] = index != wrongIndex && (!isEvicted || id == held.LastID())
 			}
-			source := extendUnsigned(view.Head(block.MemberID{2}), 1, 0, pointers...)
-			for _, knownCount := range []int{0, wrongIndex / 2, wrongIndex} {
-				count, areAllHeld := view.CountHeldPointers(&source.Range, knownCount)
-				if count != wrongIndex || areAllHeld != (wrongIndex == pointerCount) {
-					t.Errorf("with %d known and isEvicted=%t, CountHeldPointers = %d, %t, expected %d",
-						knownCount, isEvicted, count, areAllHeld, wrongIndex)
-				}
+			ids[wrongIndex].Hash[len(block.Hash{})-1]++
+			if isMatched := view.MatchRecentBlocks(ids); isMatched != expected {
+				t.Errorf("with wrongIndex=%d and isEvicted=%t, MatchRecentBlocks = %v", wrongIndex, isEvicted, isMatched)
 			}
-			if count, _ := store.Durable().CountHeldPointers(&source.Range, 0); count != 0 {
-				t.Errorf("the durable view holds %d unsynced targets", count)
+			if isMatched := store.Durable().MatchRecentBlocks(ids); slices.Contains(isMatched[:], true) {
+				t.Errorf("the durable view holds unsynced blocks: %v", isMatched)
 			}
 		}
 	}
 }
 
 func TestRemoveRecentBlocksKeepsThoseThatDiffer(t *testing.T) {
-	const blockCount = 2*pointerBatchLength + 3
+	const blockCount = 2*MaxMatchCount + 3
 	store := openStore(t, simdisk.New(0).FS(), 0)
 	held := extendUnsigned(store.Committed().Head(block.MemberID{1}), blockCount, 0)
 	appendRanges(t, store, held)
