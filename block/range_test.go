@@ -117,6 +117,18 @@ func TestTrimAndMergeEqualSigningDirectly(t *testing.T) {
 	})
 }
 
+func TestResetEqualsHashRange(t *testing.T) {
+	var reused block.HashedRange
+	rapid.Check(t, func(t *rapid.T) {
+		chain, _ := drawChain(t)
+		last := chain.Publish().Last()
+		expected := chain.SignRange(rapid.Uint64Range(1, last).Draw(t, "first"), last)
+		if err := reused.Reset(&expected.Range); err != nil || !reflect.DeepEqual(&reused, expected) {
+			t.Fatalf("after Reset the range is %+v with error %v, expected %+v", reused, err, expected)
+		}
+	})
+}
+
 func TestJoinEqualsSigningDirectly(t *testing.T) {
 	chain := network.Members[0].NewChain()
 	chain.Extend(9)

@@ -29,3 +29,32 @@ func TestRunNowRestartsTheInterval(t *testing.T) {
 		t.Errorf("the callback ran at %v ms, expected %v", runTimes, expected)
 	}
 }
+
+// countingLoop counts the timers that fire.
+type countingLoop struct {
+	eventloop.Loop
+	firedCount int
+}
+
+func (l *countingLoop) PostAfter(delay time.Duration, callback func()) (cancel func()) {
+	return l.Loop.PostAfter(delay, func() {
+		l.firedCount++
+		callback()
+	})
+}
+
+func TestRunNowCancelsTheTimerOfTheScheduledRun(t *testing.T) {
+	clock := scheduler.New(1)
+	loop, runCount := &countingLoop{Loop: clock.NewLoop()}, 0
+	trigger := eventloop.NewTrigger(loop, 10*time.Millisecond, func() { runCount++ })
+	trigger.RunNow()
+	trigger.Fire()
+	for range 5 {
+		clock.RunFor(8 * time.Millisecond)
+		trigger.RunNow()
+	}
+	clock.RunFor(time.Second)
+	if loop.firedCount != 1 || runCount != 7 {
+		t.Errorf("%d timers have fired for %d runs, expected 1 for 7", loop.firedCount, runCount)
+	}
+}

@@ -44,6 +44,14 @@ func TestReaderOfAReadyDescriptorRunsBeforeTheYieldReturns(t *testing.T) {
 	}
 }
 
+// Without the poller's descriptor each yield would still work, but take four times as long.
+func TestRuntimePollerIsFound(t *testing.T) {
+	getWaiter()
+	if _, isFound := findOnlyEpoll(); !isFound {
+		t.Error("the process has no epoll descriptor, or several")
+	}
+}
+
 func TestCallerThatHasWaitedForATimeSliceDoesNotYieldAtOnceAgain(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	SetEnabled(true)

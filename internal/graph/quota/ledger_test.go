@@ -105,6 +105,22 @@ func TestForkCostsWhatTheMainBranchDoes(t *testing.T) {
 	}
 }
 
+func TestBranchesThatGrowInTurnKeepTheirOwnPrices(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	branches := []*testnetwork.Chain{testquota.StartFork(chain, 1, 0), testquota.StartFork(chain, 1, 1)}
+	expected := make([]float64, len(branches))
+	for _, index := range []int{0, 0, 1, 0, 1, 1} {
+		signed := branches[index].Extend(1 + index)
+		n.StorePack(signed)
+		expected[index] += float64(n.ComputeCost(signed))
+	}
+	for index, branch := range branches {
+		if price := n.GetBranchPrice(branch.Head()); price != expected[index] {
+			t.Errorf("branch %d costs %v bytes, expected %v", index, price, expected[index])
+		}
+	}
+}
+
 func TestForkAndBarredBlockNeedAnotherMemberInGoodStanding(t *testing.T) {
 	n, chain := newNodeWithOffender(t)
 	fork := testquota.StartFork(chain, 1, 0).Publish()

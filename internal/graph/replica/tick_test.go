@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -127,5 +128,37 @@ func TestStallWithinAStepLeavesNoFalseQueueOnTheLinks(t *testing.T) {
 			hedgeCount,
 			stalled.table.Congestion.HasQueues(m.Now()),
 		)
+	}
+}
+
+func TestSiblingsRangeTakesNoFrameOfItsOwnToTheOtherSibling(t *testing.T) {
+	t.Parallel()
+	const organizationCount = 24
+	m := newMesh(t, organizationCount, 6)
+	m.runLoad(2*time.Second, listIndexes(organizationCount)...)
+	tickCount, rangeOnlyCount := 0, 0
+	m.tap = func(from, to network.Peer, frame []byte) {
+		if from.Member != to.Member {
+			return
+		}
+		hasOnlyRanges := true
+		for len(frame) > 0 {
+			message, rest, err := wire.Decode(frame, protocol.Current)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, isTick := message.(*wire.Tick); isTick {
+				tickCount++
+			}
+			_, isRange := message.(*wire.Range)
+			hasOnlyRanges, frame = hasOnlyRanges && isRange, rest
+		}
+		if hasOnlyRanges {
+			rangeOnlyCount++
+		}
+	}
+	m.runLoad(time.Second, listIndexes(organizationCount)...)
+	if tickCount == 0 || rangeOnlyCount > tickCount/50 {
+		t.Errorf("siblings sent %d frames with only ranges beside %d ticks, expected at most 2%%", rangeOnlyCount, tickCount)
 	}
 }

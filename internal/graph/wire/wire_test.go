@@ -109,6 +109,21 @@ func TestEveryMessageTypeRoundTripsInOneFrame(t *testing.T) {
 	}
 }
 
+func TestCutRangeTakesOnlyAWholeRange(t *testing.T) {
+	for _, message := range listSampleMessages() {
+		encoding := Append(nil, protocol.Current, message)
+		var decoded Range
+		rest, isRange := CutRange(append(encoding, typeTick), &decoded.Range)
+		_, isExpected := message.(*Range)
+		if isRange != isExpected || isRange && (len(rest) != 1 || !reflect.DeepEqual(Message(&decoded), message)) {
+			t.Errorf("CutRange of %+v = %+v, %t, and leaves %d bytes", message, decoded, isRange, len(rest))
+		}
+		if _, isRange := CutRange(encoding[:len(encoding)-1], &decoded.Range); isRange {
+			t.Errorf("CutRange has accepted a truncated %T", message)
+		}
+	}
+}
+
 func TestTruncatedMessagesAreMalformed(t *testing.T) {
 	for _, message := range listSampleMessages() {
 		switch message.(type) {
