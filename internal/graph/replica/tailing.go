@@ -19,8 +19,9 @@ const (
 	tailingTickInterval = 100 * time.Millisecond
 	// The time between two packs is the processing delay, within these bounds.
 	minRoundInterval, maxRoundInterval = 15 * time.Millisecond, 400 * time.Millisecond
-	// A source has at most 1/slownessFactor of the node's delay at the start, and later 3/4 unless it is not slow.
-	slownessFactor = 2
+	// A source is at first slownessFactor times faster than the node. Tailing alone shortens a delay by less, so three slow
+	// nodes do not take turns, which is worse than if all take ranges.
+	slownessFactor = 3
 	// The node's delay does not show whether it could afford ranges again, so it tries. If it relapses within
 	// relapsePeriod, it waits twice as long before the next attempt.
 	minTailingDuration, maxTailingDuration = 2 * time.Second, 64 * time.Second
@@ -59,8 +60,8 @@ func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
 		source = t.selectSource(max(delay, t.pacing.recentDelay)/slownessFactor, now)
 	case delay < recoveredDelay && now.Sub(t.startedAt).Abs() >= t.minDuration:
 		source = nil
-	case !source.mayBeTailed(max(delay*3/4, tailingDelay), now):
-		source = t.selectSource(max(delay, tailingDelay)/slownessFactor, now)
+	case !source.mayBeTailed(max(delay, tailingDelay*3/2), now):
+		source = t.selectSource(tailingDelay, now)
 	}
 	if source != t.source {
 		t.setSource(source, now)

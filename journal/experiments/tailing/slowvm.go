@@ -3,7 +3,7 @@
 // Slowvm makes one process run as on a one-core virtual machine whose host is busy. It stops the process for 10 to
 // 100 ms at a time. Between the stops it takes the time of a packet tunnel and a load generator from its core.
 //
-// Usage: nice -n -20 taskset -c OTHER_CORE slowvm PID SHARE SECONDS OTHER. SHARE is the part of the time in which the
+// Usage: nice -n -20 taskset -c OTHER_CORE slowvm PID SHARE SECONDS OTHER SEED. SHARE is the part of the time in which the
 // machine runs, and OTHER the part that the load generator takes.
 package main
 
@@ -92,12 +92,13 @@ func main() {
 	share, _ := strconv.ParseFloat(os.Args[2], 64)
 	seconds, _ := strconv.ParseFloat(os.Args[3], 64)
 	otherShare, _ := strconv.ParseFloat(os.Args[4], 64)
+	seed, _ := strconv.ParseUint(os.Args[5], 10, 64)
 	handle, err := unix.PidfdOpen(processID, 0)
 	if err != nil {
 		panic(err)
 	}
 	counter := packetCounter{processID, handle, map[string]uint32{}}
-	random := rand.New(rand.NewPCG(1, 1))
+	random := rand.New(rand.NewPCG(1, seed))
 	var emulated machine
 	go emulated.payDebt(processID)
 	var stoppedTime time.Duration
