@@ -13,8 +13,8 @@ import (
 // it verifies like any other. It has no subscriptions or subscribers meanwhile, leaves the organization's ticks, and its
 // links fall quiet. See journal/tailing.md.
 const (
-	// A node starts at a processing delay of tailingDelay, and stops below recoveredDelay.
-	tailingDelay, recoveredDelay = 25 * time.Millisecond, 6 * time.Millisecond
+	// A node starts at a processing delay of tailingDelay, and always stops below minRecoveredDelay.
+	tailingDelay, minRecoveredDelay = 25 * time.Millisecond, 6 * time.Millisecond
 	// tailingTickInterval concerns only maintenance and the peers' messages. A pack is handled when it arrives.
 	tailingTickInterval = 100 * time.Millisecond
 	// The time between two packs is the processing delay, within these bounds.
@@ -58,7 +58,7 @@ func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
 		source = nil
 	case source == nil:
 		source = t.selectSource(max(delay, t.pacing.recentDelay)/slownessFactor, now)
-	case delay < recoveredDelay && now.Sub(t.startedAt).Abs() >= t.minDuration:
+	case delay < computeRecoveredDelay(source) && now.Sub(t.startedAt).Abs() >= t.minDuration:
 		source = nil
 	case !source.mayBeTailed(max(delay, tailingDelay*3/2), now):
 		source = t.selectSource(tailingDelay, now)
@@ -71,6 +71,11 @@ func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
 	} else {
 		t.fetcher.Tail(source.source, interval)
 	}
+}
+
+// computeRecoveredDelay allows for a large network, whose maintenance takes long on a healthy machine too.
+func computeRecoveredDelay(source *connection) time.Duration {
+	return min(max(source.getReportedDelay()*2, minRecoveredDelay), tailingDelay/2)
 }
 
 // selectSource returns the sibling that would deliver first, or nil if none has a delay within maxDelay.
