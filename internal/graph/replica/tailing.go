@@ -60,7 +60,7 @@ func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
 		source = t.selectSource(max(delay, t.pacing.recentDelay)/slownessFactor, now)
 	case delay < computeRecoveredDelay(source) && now.Sub(t.startedAt).Abs() >= t.minDuration:
 		source = nil
-	case !source.mayBeTailed(max(delay, tailingDelay*3/2), now):
+	case !source.mayBeTailed(max(delay*2/3, tailingDelay*3/2), now):
 		source = t.selectSource(tailingDelay, now)
 	}
 	if source != t.source {

@@ -102,7 +102,11 @@ func (t *ticker) recordActivity(hasRanges bool, interval time.Duration, now time
 // tickForOwnRange moves the tick to a publication, since every path of a block starts there.
 func (t *ticker) tickForOwnRange() {
 	now := t.loop.Now()
-	if !t.host.isStopped() && t.ingester.hasStagedOwnRange() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
+	switch {
+	case t.host.isStopped() || !t.ingester.hasStagedOwnRange():
+	case t.pacing.isTailing.Load():
+		t.runExtraStep() // Only the ticks of its timer show a tailing node its stalls.
+	case now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2:
 		t.movedAt = now
 		t.trigger.RunNow()
 	}
