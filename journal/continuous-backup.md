@@ -47,7 +47,7 @@ coroutine instead. Requests for heads, which are sequential, take simulated time
 fault, so their order does not matter. The scrub's random start became a function of the time.
 
 The first 60 seeds found one defect. A restore that does not know the backup's cluster ID can draw an earlier one under a wrong clock. The leader then rightly left the backup
-alone, but named no remedy. The next 600 passed, 331 with a restore from the backup. Two planted bugs, an erasure that keeps a key and a head that is never deleted, fail the
+alone, but named no remedy. The next 1,400 passed, 807 with a restore from the backup. Two planted bugs, an erasure that keeps a key and a head that is never deleted, fail the
 first and the second seed.
 
 The simulator's store is strongly consistent, and its logs are too short for a round to end before the log does, or for chunks to be merged by count.
