@@ -13,7 +13,7 @@ A copy is a state from before a start, and passes the checks that such a state p
 |---|---|
 | `transport.States` | A connection of its own between siblings. It admits only the process at the other end of the cluster link, after a callback, and closes with that link |
 | `statecopy.LiveFile` | Sends a file while it is written, and repeats the pages that were written since, as in a live migration. The last round holds the writes for at most 4 MiB of reads. The result is the file at one instant, which a crash-safe format opens |
-| Decisions | Copied if over 1,024 own blocks and a 32nd of the chain are unread, or if the unmatched blocks reach below the floor. Checked: every page's checksum, the own chain's last read record and its restores, and by hash every head of the position |
+| Decisions | Copied if over 2,048 own blocks and a 32nd of the chain are unread, or if the unmatched blocks reach below the floor. Checked: every page's checksum, the own chain's last read record and its restores, and by hash every head of the position |
 | Inbox | Copied if over a million blocks are unsearched. Checked: the checksum, the own chain's history, that the node exposes all searched blocks, and each entry's address under the node's own keys |
 
 The node derives the state itself while no sibling has a current one, and asks again every 2 s. A copy that has begun doubles that interval, so a sibling whose copies are useless cannot keep it from finishing.

@@ -21,8 +21,9 @@ import (
 const (
 	// copyName is the copy until it is complete.
 	copyName = databaseName + ".copy"
-	// A backlog of own blocks is read unless it exceeds minCopiedBacklog, and takes longer than a copy of all.
-	minCopiedBacklog, copySpeedFactor = 1024, 32
+	// A backlog of own blocks is read unless it exceeds minCopiedBacklog, which is over saveInterval at the peak, and takes
+	// longer than a copy of all.
+	minCopiedBacklog, copySpeedFactor = 2048, 32
 	// maxExportedLag bounds what the receiver of a copy has left to do.
 	maxExportedLag = time.Minute
 	// copiedHeadsTimeout is how long a recovered node waits for the blocks that the sibling had at the end of the copy.

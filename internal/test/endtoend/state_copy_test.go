@@ -9,7 +9,7 @@ import (
 
 func TestReplacedNodeCopiesTheDecisionStates(t *testing.T) {
 	d, id, _, _ := startDecisionTest(t, nil)
-	o, backlog := d.proposer, make([]*lacev1.AppendRequest, 1100)
+	o, backlog := d.proposer, make([]*lacev1.AppendRequest, 2100)
 	for index := range backlog {
 		backlog[index] = &lacev1.AppendRequest{Payload: []byte("record")}
 	}
