@@ -130,7 +130,10 @@ func (b *Backlog) isChainInTransfer() bool {
 func (b *Backlog) resumeSubscriptions(now time.Time) {
 	b.isLiveSuspended, b.table.areAllRoutesOutdated = false, true
 	for index := range b.table.gaps {
-		b.table.gaps[index].openedAt = now.Add(replayPeriod)
+		gap := &b.table.gaps[index]
+		if gap.openedAt = now.Add(replayPeriod); b.table.creators[gap.creator].id == b.table.self.Member {
+			gap.openedAt = now.Add(-RepairDelay) // No subscription replays the own chain.
+		}
 	}
 	for _, neighbor := range b.table.neighbors {
 		neighbor.stalledAt = time.Time{}

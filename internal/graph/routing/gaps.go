@@ -90,8 +90,9 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {
 		return
 	}
-	// While packs outpace the mesh, they close the gap, and a replay would bring the same blocks.
-	if t.Backlog.getInflow(now) > 0 {
+	// While packs outpace the mesh, they close the gap, and a replay would bring the same blocks. After the last pack,
+	// the other creators have their subscriptions, but the leader sends each own range only once.
+	if t.Backlog.getInflow(now) > 0 && (creator.id != t.self.Member || t.Backlog.fetches.IsFetching) {
 		return
 	}
 	// The parent itself is asked again only after deliveryTimeout, since

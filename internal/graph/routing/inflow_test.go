@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
@@ -68,5 +69,19 @@ func TestRepairsWaitOnlyWhilePacksOutpaceTheMesh(t *testing.T) {
 	f.advance(liveGapPeriod / 2)
 	if f.RepairCount == 0 {
 		t.Error("RepairCount is 0 after the packs have ended")
+	}
+}
+
+func TestOwnChainIsRepairedAsSoonAsTheLastFetchHasEnded(t *testing.T) {
+	f := newFixture(t)
+	leader := f.addNeighbor("leader", network.Peer{Member: selfID, NodeIndex: 1}, 0)
+	f.receive("leader", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: 0, Increase: 10}}})
+	for i := range inflowSharesPerGap {
+		f.AddCreators([]block.MemberID{{byte(3 + i)}})
+		f.Backlog.RecordPackedBlocks(leader.Neighbor, f.CreatorCount()-1, MaxLiveGap/inflowSharesPerGap, f.now)
+	}
+	f.Backlog.resumeSubscriptions(f.now)
+	if f.advance(gapCheckInterval); f.RepairCount != 1 {
+		t.Errorf("RepairCount is %d at the first check, expected 1", f.RepairCount)
 	}
 }
