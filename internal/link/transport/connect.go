@@ -148,7 +148,8 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 }
 
 // awaitFirstByte reports whether the remote host sends anything, without consuming it. A connection that ends in
-// silence is a load balancer's health check and not a failed handshake.
+// silence is a load balancer's health check and not a failed handshake. It also reports false for a handshake that its
+// dialer has given up, as most are that wait after a pause of the process.
 func awaitFirstByte(ctx context.Context, connection net.Conn) (hasData bool) {
 	tcp, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
@@ -163,8 +164,10 @@ func awaitFirstByte(ctx context.Context, connection net.Conn) (hasData bool) {
 	disarmTimeout := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	defer disarmTimeout()
 	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
-		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-		hasData = count > 0
+		const tlsHandshakeRecord = 22
+		first := make([]byte, 1)
+		count, _, err := syscall.Recvfrom(int(descriptor), first, syscall.MSG_PEEK)
+		hasData = count > 0 && (first[0] != tlsHandshakeRecord || !isClosedByRemote(int(descriptor)))
 		return !errors.Is(err, syscall.EAGAIN)
 	})
 	return hasData

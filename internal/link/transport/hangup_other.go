@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func isClosedByRemote(int) bool { return false }
