@@ -16,8 +16,7 @@ type decoder struct {
 	// targets lists the targets of the pointers that were not derived.
 	targets []block.ID
 
-	// bodies holds the current extension, and derivedOffsets its derived pointers.
-	bodies         []byte
+	// derivedOffsets has the derived pointers of the current extension.
 	derivedOffsets []int
 }
 
@@ -100,8 +99,9 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 func (d *decoder) decodeExtension(reader *binenc.Reader) error {
 	index := d.readRangeIndex(reader)
 	extended := d.ranges[index]
-	bodies, derivedOffsets := d.bodies[:0], d.derivedOffsets[:0]
-	remainingBytes := cap(extended.Bodies) - len(extended.Bodies)
+	// The extension is built where Extend will append it.
+	bodies, derivedOffsets := extended.Bodies[len(extended.Bodies):], d.derivedOffsets[:0]
+	remainingBytes := cap(bodies)
 	for derivedCount := reader.ReadUvarint("derived pointer count", 0, block.MaxRangeBytes); ; derivedCount-- {
 		bodies = append(bodies, reader.ReadPrefixed("literal", block.MaxRangeBytes)...)
 		if len(bodies) > remainingBytes {
@@ -116,7 +116,7 @@ func (d *decoder) decodeExtension(reader *binenc.Reader) error {
 		pointer := block.Pointer{ID: getBlockID(target, sequence), Kind: block.PointerKind(indexAndKind & 1)}
 		derivedOffsets, bodies = append(derivedOffsets, len(bodies)), pointer.AppendEncoding(bodies)
 	}
-	d.bodies, d.derivedOffsets = bodies, derivedOffsets
+	d.derivedOffsets = derivedOffsets
 	if reader.Err() != nil {
 		return reader.Err()
 	}
