@@ -297,6 +297,9 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 				f.options.Table.Backlog.RecordPackedBlocks(source.neighbor, creator, signed.Count, now)
 			}
 		}
+		if current.isTailing {
+			f.recordStages(source, group, received.seenAt)
+		}
 		err = f.options.Host.CommitPack(source.link.Peer(), group, relayable)
 	}
 	if !f.checkPackError(source, err) {

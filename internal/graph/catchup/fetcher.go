@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -86,6 +87,8 @@ type FetcherOptions struct {
 	// JobLimit is the number of packs of one fetch that are verified at once.
 	JobLimit int
 	Logger   *slog.Logger
+	// Stages may be nil.
+	Stages *stagetrace.Recorder
 }
 
 // Source is a neighbor that packs can be fetched from.
@@ -235,7 +238,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			isBusy = true
 			continue
 		}
-		if !f.hasOtherBranches(source) && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
+		if !f.hasMissingBlocks(source, now) {
 			source.checkedAt = time.Time{}
 			continue
 		}
@@ -256,6 +259,12 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		f.startFetch(best, now)
 	}
 	return isBusy
+}
+
+// hasMissingBlocks reports that source has blocks that no subscription delivers, or is a sibling about to have them.
+func (f *Fetcher) hasMissingBlocks(source *Source, now time.Time) bool {
+	return f.hasOtherBranches(source) || source.neighbor.IsStalled(now) && source.neighbor.Lead() > 0 ||
+		source.isFetchingForUs() && f.options.Table.Backlog.IsStarved()
 }
 
 // hasOtherBranches reports that source is a sibling that may hold blocks of barred members which no fetch has covered.
@@ -414,6 +423,9 @@ func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 	period := smallLeadCheckPeriod
 	if f.isBacklog(lead) {
 		period = backlogCheckPeriod
+	}
+	if f.options.Table.Backlog.IsStarved() {
+		period *= 2 // One pack can take a whole period at each of two such nodes.
 	}
 	elapsed := now.Sub(source.checkedAt)
 	if !source.checkedAt.IsZero() && elapsed < period {

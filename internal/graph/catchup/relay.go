@@ -11,7 +11,7 @@ const (
 	// minRelayedBytes spares the small groups of live traffic a search of the cache.
 	minRelayedBytes    = 64 << 10
 	maxRelayCacheBytes = 32 << 20
-	relayRetention     = 2 * time.Second
+	relayRetention     = 5 * time.Second
 )
 
 // relayCache keeps the last packs of a backlog as they were received. Passing one

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/stagetrace"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -100,6 +102,18 @@ func (f *Fetcher) advanceTailing(now time.Time) {
 	}
 	if source.fetch == nil && !now.Before(source.retryAt) {
 		f.startFetch(source, now)
+	}
+}
+
+// recordStages times the ranges of a pack that stands in for live traffic. None of them waits for a predecessor.
+func (f *Fetcher) recordStages(source *Source, group []*block.HashedRange, readAt time.Time) {
+	for _, signed := range group {
+		event := stagetrace.Event{
+			Stage: stagetrace.Verified, Creator: signed.Creator, First: signed.First, Last: signed.Last(),
+			ReadAt: readAt, Sender: source.link.Peer(),
+		}
+		event.Stage, event.VerifiedAt = stagetrace.Committed, f.options.Stages.Record(event)
+		f.options.Stages.Record(event)
 	}
 }
 
