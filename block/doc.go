@@ -52,6 +52,7 @@ const (
 	verdictDomain    = "lace/1/verdict\x00"
 	erasureKeyDomain = "lace/1/erasure-key\x00"
 	erasureDomain    = "lace/1/erasure\x00"
+	stampDomain      = "lace/1/stamp\x00"
 	minuteDomain     = "lace/1/minute\x00"
 	minuteByteDomain = "lace/1/minute-byte\x00"
 )

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -55,7 +56,7 @@ func (m Minute) ComputeTag() Tag {
 	return tag
 }
 
-// ParseMinuteTag is the inverse of Minute.ComputeTag. Any other tag costs it one map lookup.
+// ParseMinuteTag is the inverse of Minute.ComputeTag.
 func ParseMinuteTag(tag *Tag) (minute Minute, isMinuteTag bool) {
 	for offset := minuteDigitOffset; offset < len(tag); offset += minuteDigitBytes {
 		value, isDigit := getMinuteBytes()[minuteDigit(tag[offset:])]
@@ -67,17 +68,32 @@ func ParseMinuteTag(tag *Tag) (minute Minute, isMinuteTag bool) {
 	return minute, minute <= MaxMinute && minute.ComputeTag() == *tag
 }
 
+// StampMarker is the first tag of a stamp. The index of tags therefore finds a member's stamps, whatever their minutes.
+var StampMarker = Tag(sha256.Sum256([]byte(stampDomain)))
+
+// NewStampTags returns the tags of a stamp of minutes.
+func NewStampTags(minutes ...Minute) []Tag {
+	tags := []Tag{StampMarker}
+	for _, minute := range minutes {
+		tags = append(tags, minute.ComputeTag())
+	}
+	return tags
+}
+
 // ParseStamp reports whether a block with tags is a stamp, and returns its minute, which is the highest of its tags. By a
 // stamp, its creator states that the referenced blocks existed before the end of that minute.
 func ParseStamp(tags []Tag) (highest Minute, isStamp bool) {
-	for i := range tags {
+	if len(tags) < 2 || tags[0] != StampMarker {
+		return 0, false
+	}
+	for i := 1; i < len(tags); i++ {
 		minute, isMinuteTag := ParseMinuteTag(&tags[i])
 		if !isMinuteTag {
 			return 0, false
 		}
 		highest = max(highest, minute)
 	}
-	return highest, len(tags) > 0
+	return highest, true
 }
 
 // IsStamp reports whether a block with tags is a stamp.
@@ -86,41 +102,28 @@ func IsStamp(tags []Tag) bool {
 	return isStamp
 }
 
-// HasMinuteTag is false if no block of the range is a stamp. It panics on Bodies that would not pass HashRange.
-func (r *Range) HasMinuteTag() bool {
-	for _, tag := range r.Tags() {
-		if _, isMinuteTag := ParseMinuteTag(tag); isMinuteTag {
-			return true
-		}
-	}
-	return false
-}
+// MayHaveStamp is false if no block of the range is a stamp.
+func (r *Range) MayHaveStamp() bool { return bytes.Contains(r.Bodies, StampMarker[:]) }
 
 // A proof of date holds a stamp's range up to its signature, so stamps are merged only up to maxMergedStampBytes. A range
 // with at most maxLightBlockBytes per block is not searched for one.
 const maxMergedStampBytes, maxLightBlockBytes = 8 << 10, 128
 
-// MayExtend reports whether a node should merge r into a preceding range with bodyBytes of Bodies. It panics on Bodies that
-// would not pass HashRange.
+// MayExtend reports whether a node should merge r into a preceding range with bodyBytes of Bodies.
 func (r *Range) MayExtend(bodyBytes int) bool {
 	mergedBytes := bodyBytes + len(r.Bodies)
 	return mergedBytes <= maxMergedStampBytes ||
-		mergedBytes <= MaxRangeBytes && (len(r.Bodies) <= maxLightBlockBytes*r.Count || !r.HasMinuteTag())
+		mergedBytes <= MaxRangeBytes && (len(r.Bodies) <= maxLightBlockBytes*r.Count || !r.MayHaveStamp())
 }
 
-// HasOrdinaryRecord reports whether a block has a record, and does not start its tags with that of a minute, as a stamp
-// does. It panics on Bodies that would not pass HashRange.
+// HasOrdinaryRecord reports whether a block has a record, and does not start its tags with StampMarker. It panics on Bodies
+// that would not pass HashRange.
 func (r *Range) HasOrdinaryRecord() bool {
 	for data := r.Bodies; len(data) > 0; {
 		hasRecord := data[0]&flagEmpty == 0
 		var tags []byte
-		if tags, data, _ = cutBody(data, func([]byte) bool { return true }); !hasRecord {
-			continue
-		}
-		if len(tags) == 0 {
-			return true
-		}
-		if _, isMinuteTag := ParseMinuteTag((*Tag)(tags)); !isMinuteTag {
+		tags, data, _ = cutBody(data, func([]byte) bool { return true })
+		if hasRecord && !bytes.HasPrefix(tags, StampMarker[:]) {
 			return true
 		}
 	}

@@ -14,6 +14,7 @@ func (r *Report) ListBlockingNotes() []NoteCode {
 		return selectCodes(r.Notes, map[NoteCode]bool{NoteCreatorRevoked: true})
 	}
 	return selectCodes(r.Notes, map[NoteCode]bool{
+		NoteVotesMissing:   true,
 		NoteCommitUnproved: r.Decision.Commit.MeetsRule != nil,
 		NoteCreatorRevoked: r.Decision.HasRevokedCommitSigner(),
 	})

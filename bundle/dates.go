@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 )
 
 var errNoDate = errors.New("only the bundle of a decision or an interval can prove a date")
@@ -101,4 +102,23 @@ func (e *evidence) isDated(stamps []Stamp, required *DateRequirement) (bool, err
 		}
 	}
 	return missingCount <= 0, nil
+}
+
+// countVotes omits the votes for expiry, since the bundle can have left out an earlier stamp.
+func (e *evidence) countVotes(proposal *decision.Proposal, answers []decision.Answer) (tally decision.Tally) {
+	stamps, coverages := e.listStamps(), map[block.MemberID][]decision.Coverage{}
+	for _, answer := range answers {
+		for notary, stamp := range e.findCovers(stamps, answer.Block) {
+			coverages[notary] = append(coverages[notary],
+				decision.Coverage{Stamp: stamp.id, Minute: stamp.minute, Member: answer.Block.Creator, Verdict: answer.Verdict})
+		}
+	}
+	for _, notary := range proposal.Rule.Notaries {
+		if member, isKnown := e.members.Member(notary); isKnown && member.Revocation != nil {
+			tally.BarredCount++
+		} else if vote, hasVoted := proposal.ComputeVote(coverages[notary], block.ID{}); hasVoted && vote.State != decision.Expired {
+			tally.Votes = append(tally.Votes, vote)
+		}
+	}
+	return tally
 }

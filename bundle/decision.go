@@ -32,7 +32,12 @@ func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, 
 	answers := e.findAnswers(attested, notes)
 	report.Commit = e.reportCommit(proposal, answers)
 	proposer, _ := e.members.Member(id.Creator)
-	report.State = proposal.Evaluate(answers, proposer.Revocation != nil).State.String()
+	outcome := proposal.Evaluate(answers, proposer.Revocation != nil)
+	if proposal.HasNotaries() {
+		outcome = proposal.EvaluateVotes(answers, e.countVotes(proposal, answers))
+		notes.addIf(!outcome.IsFinal(), NoteVotesMissing, id)
+	}
+	report.State = outcome.State.String()
 	hasAnswered := map[block.MemberID]bool{}
 	for _, answer := range answers {
 		hasAnswered[answer.Block.Creator] = true
@@ -122,7 +127,8 @@ func (e *evidence) checkAnswers(report *DecisionReport, notes noteSet) {
 	var named []block.ID
 	if commit := report.Commit; commit != nil {
 		named = commit.Approvals
-		notes.addIf(len(named) == 0 || commit.MeetsRule != nil && !*commit.MeetsRule, NoteCommitUnproved, commit.ID)
+		isUnproved := len(named) == 0 || commit.MeetsRule != nil && !*commit.MeetsRule
+		notes.addIf(isUnproved && !report.HasNotaries(), NoteCommitUnproved, commit.ID)
 	}
 	isClosed := false
 	for i := range report.Answers {

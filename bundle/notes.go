@@ -45,6 +45,7 @@ const (
 	NoteTermsUnopened    NoteCode = "terms_unopened"
 	NoteUndated          NoteCode = "undated"
 	NoteUnreadableTag    NoteCode = "unreadable_tag"
+	NoteVotesMissing     NoteCode = "votes_missing"
 	NoteWithheld         NoteCode = "withheld"
 )
 
@@ -70,6 +71,7 @@ var noteDescriptions = map[NoteCode]string{
 	NoteTermsUnopened:    "terms not opened, so the verdicts are unreadable",
 	NoteUndated:          "UNDATED: too few of the trusted notaries have stamped it before the time",
 	NoteUnreadableTag:    "unreadable tag, which may be a verdict or an erasure",
+	NoteVotesMissing:     "NOT CLOSED: too few notaries are shown to have voted in time; it may be open or expired",
 	NoteWithheld:         "WITHHELD: a required part is neither opened nor proved to be erased or of another kind",
 }
 

@@ -95,6 +95,9 @@ type DecisionReport struct {
 	Commit         *CommitReport    `json:"commit,omitempty"`
 }
 
+// HasNotaries reports whether only the votes of notaries close the decision.
+func (r *DecisionReport) HasNotaries() bool { return r.Rule != nil && len(r.Rule.Notaries) > 0 }
+
 // CommitReport shows on what the proposer's commit rests.
 type CommitReport struct {
 	ID block.ID `json:"id"`

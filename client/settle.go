@@ -35,7 +35,9 @@ type TradeUpdate struct {
 
 // IsFinal reports whether no update of the trade follows.
 func (u *TradeUpdate) IsFinal() bool {
-	return u.Err != nil || u.Status.GetState() >= lacev1.TradeState_TRADE_STATE_COMMITTED
+	state := u.Status.GetState()
+	return u.Err != nil ||
+		state >= lacev1.TradeState_TRADE_STATE_COMMITTED && state != lacev1.TradeState_TRADE_STATE_VOTING
 }
 
 // SettleTrades enables the inbox, and submits each of trades whenever the counterparty has answered, until its update is

@@ -19,8 +19,9 @@ const (
 	flagSubject
 	flagCopy
 	flagApprovals
+	flagNotaries
 
-	allFlags = flagRule | flagSubject | flagCopy | flagApprovals
+	allFlags = flagRule | flagSubject | flagCopy | flagApprovals | flagNotaries
 )
 
 // Envelope is the content of a record's terms part: what the node adds for a decision, and then the
@@ -52,12 +53,12 @@ func (e *Envelope) Encode() []byte {
 	const flagsIndex = len(envelopePrefix)
 	if rule := e.Rule; rule != nil {
 		content[flagsIndex] |= flagRule
-		content = binary.AppendUvarint(content, uint64(len(rule.Parties)))
-		for _, party := range rule.Parties {
-			content = append(content, party[:]...)
-		}
-		content = binary.AppendUvarint(content, uint64(rule.RequiredApprovals))
+		content = binary.AppendUvarint(appendMembers(content, rule.Parties), uint64(rule.RequiredApprovals))
 		content = binary.BigEndian.AppendUint64(content, uint64(rule.Deadline.UnixMicro()))
+		if len(rule.Notaries) > 0 {
+			content[flagsIndex] |= flagNotaries
+			content = appendMembers(content, rule.Notaries)
+		}
 	}
 	if e.Subject != nil {
 		content[flagsIndex] |= flagSubject
@@ -92,13 +93,14 @@ func DecodeEnvelope(creator block.MemberID, content []byte) (*Envelope, error) {
 	}
 	reader := binenc.NewReader(encoding)
 	flags := reader.ReadUint8("flags")
-	if flags&^allFlags != 0 || flags&flagSubject == 0 && flags&(flagCopy|flagApprovals) != 0 {
-		reader.Failf("flags %#x set a reserved bit, or a field that needs a subject", flags)
+	if flags&^allFlags != 0 || flags&flagSubject == 0 && flags&(flagCopy|flagApprovals) != 0 ||
+		flags&(flagRule|flagNotaries) == flagNotaries {
+		reader.Failf("flags %#x set a reserved bit, or a field that needs a subject or a rule", flags)
 		flags = 0
 	}
 	envelope := new(Envelope)
 	if flags&flagRule != 0 {
-		envelope.Rule = readRule(&reader, creator)
+		envelope.Rule = readRule(&reader, creator, flags&flagNotaries != 0)
 	}
 	if flags&flagSubject != 0 {
 		envelope.Subject = new(readID(&reader))
@@ -115,19 +117,35 @@ func DecodeEnvelope(creator block.MemberID, content []byte) (*Envelope, error) {
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode envelope: %w", err)
 	}
-	if envelope.Terms = reader.Rest(); flags == flagRule && len(envelope.Rule.Parties) == 1 {
+	if envelope.Terms = reader.Rest(); flags&^flagNotaries == flagRule && len(envelope.Rule.Parties) == 1 {
 		envelope.Trade, envelope.Terms = cutTradeLabel(envelope.Terms)
 	}
 	return envelope, nil
 }
 
-func readRule(reader *binenc.Reader, proposer block.MemberID) *Rule {
-	rule := &Rule{Parties: make([]block.MemberID, reader.ReadUvarint("party count", 1, MaxParties))}
-	for i := range rule.Parties {
-		reader.ReadInto("party", rule.Parties[i][:])
+func appendMembers(dst []byte, members []block.MemberID) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(members)))
+	for _, member := range members {
+		dst = append(dst, member[:]...)
 	}
+	return dst
+}
+
+func readMembers(reader *binenc.Reader, countName string, maxCount uint64) []block.MemberID {
+	members := make([]block.MemberID, reader.ReadUvarint(countName, 1, maxCount))
+	for i := range members {
+		reader.ReadInto("member", members[i][:])
+	}
+	return members
+}
+
+func readRule(reader *binenc.Reader, proposer block.MemberID, hasNotaries bool) *Rule {
+	rule := &Rule{Parties: readMembers(reader, "party count", MaxParties)}
 	rule.RequiredApprovals = int(reader.ReadUvarint("required approvals", 1, MaxParties))
 	rule.Deadline = time.UnixMicro(int64(reader.ReadUint64("deadline"))).UTC()
+	if hasNotaries {
+		rule.Notaries = readMembers(reader, "notary count", MaxNotaries)
+	}
 	if err := rule.Validate(proposer); err != nil {
 		reader.Failf("%v", err)
 	}

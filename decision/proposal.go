@@ -45,6 +45,17 @@ func OpenProposal(disclosure *block.Disclosure) (*Proposal, error) {
 	return proposal, nil
 }
 
+// GetNotaries returns those of the rule, if there is one.
+func (p *Proposal) GetNotaries() []block.MemberID {
+	if p.Rule == nil {
+		return nil
+	}
+	return p.Rule.Notaries
+}
+
+// HasNotaries reports whether only the votes of notaries close the decision.
+func (p *Proposal) HasNotaries() bool { return len(p.GetNotaries()) > 0 }
+
 // MayAnswer reports whether verdicts of member are part of the decision.
 func (p *Proposal) MayAnswer(member block.MemberID) bool {
 	return member == p.ID.Creator || p.Rule == nil || p.Rule.HasParty(member)

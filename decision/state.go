@@ -26,10 +26,29 @@ const (
 	// Disputed means that the outcome depends on a convicted or revoked member, or that the
 	// proposer has committed against the rule.
 	Disputed
+	// Expired means that the notaries have not stamped a commit with its approvals before the deadline.
+	Expired
 )
 
+// IsConclusive reports whether the decision has taken effect, or never will.
+func (s State) IsConclusive() bool { return s >= Committed && s != Disputed }
+
+func getClosedState(closing block.Verdict) State {
+	return Committed + State(closing-block.VerdictCommit)
+}
+
 func (s State) String() string {
-	names := [...]string{"", "pending", "approved", "rejected", "committed", "cancelled", "superseded", "disputed"}
+	names := [...]string{
+		"",
+		"pending",
+		"approved",
+		"rejected",
+		"committed",
+		"cancelled",
+		"superseded",
+		"disputed",
+		"expired",
+	}
 	return names[s]
 }
 
@@ -60,16 +79,22 @@ func (a *Answer) MarkIfNamed(named []block.ID) {
 type Outcome struct {
 	State State
 	// Closing is the proposer's commit, cancellation or supersession, if it has signed one. From
-	// then on the state is never approved or rejected.
+	// then on the state is never approved or rejected, unless it awaits the votes of notaries.
 	Closing *Answer
+
+	hasNotaries bool
 }
 
-// IsFinal reports that the decision is closed and awaits no approval.
-func (o Outcome) IsFinal() bool { return o.Closing != nil && o.State != Pending }
+// IsFinal reports that the decision is closed and awaits no approval and no vote.
+func (o Outcome) IsFinal() bool {
+	if o.hasNotaries {
+		return o.State.IsConclusive()
+	}
+	return o.Closing != nil && o.State != Pending
+}
 
-// Evaluate derives the state of the proposal from its answers. The result does not depend on their order.
-func (p *Proposal) Evaluate(answers []Answer, isProposerBarred bool) Outcome {
-	var closings, partyAnswers []Answer
+// splitAnswers returns the proposer's answers, sorted by block, and those of the others.
+func (p *Proposal) splitAnswers(answers []Answer) (closings, partyAnswers []Answer) {
 	for _, answer := range answers {
 		if answer.Block.Creator == p.ID.Creator {
 			closings = append(closings, answer)
@@ -77,13 +102,24 @@ func (p *Proposal) Evaluate(answers []Answer, isProposerBarred bool) Outcome {
 			partyAnswers = append(partyAnswers, answer)
 		}
 	}
+	slices.SortFunc(closings, func(a, b Answer) int { return a.Block.Compare(b.Block) })
+	return closings, partyAnswers
+}
+
+// Evaluate derives the state of the proposal from its answers. The result does not depend on their order. With
+// notaries it is the state before any vote; see EvaluateVotes.
+func (p *Proposal) Evaluate(answers []Answer, isProposerBarred bool) Outcome {
+	if p.HasNotaries() {
+		return p.EvaluateVotes(answers, Tally{})
+	}
+	closings, partyAnswers := p.splitAnswers(answers)
 	switch {
 	case len(closings) > 0:
-		closing := slices.MinFunc(closings, func(a, b Answer) int { return a.Block.Compare(b.Block) })
+		closing := closings[0]
 		if slices.ContainsFunc(closings, func(a Answer) bool { return a.Verdict != closing.Verdict }) {
-			return Outcome{Disputed, &closing}
+			return Outcome{State: Disputed, Closing: &closing}
 		}
-		return Outcome{p.evaluateClosed(closing.Verdict, partyAnswers), &closing}
+		return Outcome{State: p.evaluateClosed(closing.Verdict, partyAnswers), Closing: &closing}
 	case isProposerBarred:
 		return Outcome{State: Disputed}
 	}
@@ -110,13 +146,8 @@ func (p *Proposal) evaluateOpen(answers []Answer) State {
 // evaluateClosed counts disputed approvals too, so that no later fork or revocation undoes a commit.
 // A commit does not point to its approvals and can arrive before them; it is pending until they do.
 func (p *Proposal) evaluateClosed(closing block.Verdict, answers []Answer) State {
-	switch {
-	case closing == block.VerdictCancel:
-		return Cancelled
-	case closing == block.VerdictSupersede:
-		return Superseded
-	case p.Rule == nil:
-		return Committed
+	if closing != block.VerdictCommit || p.Rule == nil {
+		return getClosedState(closing)
 	}
 	switch approvalCount := countMembers(answers, isApproval); {
 	case approvalCount >= p.Rule.RequiredApprovals:

@@ -74,7 +74,7 @@ func FuzzEnvelope(f *testing.F) {
 	subject := block.ID{Creator: block.MemberID{1}, Sequence: 300}
 	record := &block.Record{Terms: block.Opening{Salt: block.Salt{2}, Content: []byte("terms")}}
 	full := &Envelope{
-		Rule:    &Rule{[]block.MemberID{{1}, {2}}, 1, time.UnixMicro(5).UTC()},
+		Rule:    &Rule{[]block.MemberID{{1}, {2}}, 1, time.Unix(60, 0).UTC(), []block.MemberID{{3}}},
 		Subject: &subject, Verdict: block.VerdictReject, Copy: record.Disclose(subject, block.PartTerms),
 		Approvals: []block.ID{subject}, Terms: []byte(envelopePrefix),
 	}

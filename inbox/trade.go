@@ -12,14 +12,24 @@ import (
 type Trade struct {
 	decision.TradeLabel
 	Terms []byte
-	// Deadline is that of the proposal's rule, or the zero time.
+	// Deadline and Notaries are those of the proposal's rule.
 	Deadline time.Time
+	Notaries []block.MemberID
+}
+
+// NewRule returns that of the trade's proposal to party.
+func (t *Trade) NewRule(party block.MemberID) *decision.Rule {
+	return &decision.Rule{
+		Parties:           []block.MemberID{party},
+		RequiredApprovals: 1,
+		Deadline:          t.Deadline,
+		Notaries:          t.Notaries,
+	}
 }
 
 // EncodeEnvelope returns the content of the terms part of the trade's proposal to party.
 func (t *Trade) EncodeEnvelope(party block.MemberID) []byte {
-	rule := &decision.Rule{Parties: []block.MemberID{party}, RequiredApprovals: 1, Deadline: t.Deadline}
-	return (&decision.Envelope{Rule: rule, Trade: &t.TradeLabel, Terms: t.Terms}).Encode()
+	return (&decision.Envelope{Rule: t.NewRule(party), Trade: &t.TradeLabel, Terms: t.Terms}).Encode()
 }
 
 type (

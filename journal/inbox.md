@@ -42,7 +42,7 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 - That search starts with every member's key from the reference index, which reads the archive.
 - A hash of a guessable number passes as a random UUID. So does the first reference of a counter at each node.
 - An older backup or disk has the erased key. With a known reference, it tests guesses of the terms.
-- A counterparty can take an approval and never close. Nothing expires yet.
+- A counterparty can take an approval and never close, unless the trade has [notaries](notaries.md#expiry).
 - `SettleTrades` answers at once, so the timing of a quiet pair's blocks suggests who trades with whom.
 - A lost approval or commit is known by its mark ([893](bugs/893-approval-lost-with-its-key-is-repeated.md)), unless it preceded the finalized upgrade, or the
   backup has no record and the signing key was replaced since.

@@ -11,11 +11,13 @@ never expired, because members share no clock. One mechanism serves both: member
 | Question | Chosen | Rejected |
 |---|---|---|
 | The tag | A hash of the minute, and one of each of its four bytes, which a table of 256 inverts | `H(minute)` alone, as first designed. It reveals the same, but a reader must guess: a node could not tell a stamp from a verdict without state, a bundle needed a field with the minutes, and a late stamp could not be recognized as late |
+| Finding a notary's stamps | Each has one constant tag, the marker, so the reference index lists them | Reading its chain: a search then costs all the records of a member that is named as a notary and is none |
 | The pace | One block of 64 references every 400 ms, longest wait first, and busy members sooner | All 299 heads every second: 41 kB/s for three notaries, which is 1.4% of the peak's headers, and five stamps in each attestation |
 | What a stamp references | What a tip may name | Heads: the notary's chain would wait behind every backlog and flood at other nodes |
 | The kind of block | A record without content, by the ordinary append | An empty block: the own chain takes one with tags for an erasure, also after a restore |
-| An idle network | Tips and stamps ignore ranges of stamps alone, which leaves one block per notary and minute | Each stamp would draw a witness from every member. Nodes of the previous release still add those |
-| The state | The last stamp without references, read from the graph. A new leader references each head once more | A record of the stamped heads: an erasure or a restore loses it |
+| An idle network | Tips and stamps ignore ranges of stamps alone, which leaves one block per notary and minute | Each stamp would draw a witness from every member. Nodes of the previous release still add those. At first a notary also kept the others' stamps as its next tips, and so added a witness each minute |
+| The state | The last stamp without references, read from the graph. A node that starts references each quiet head once more | A record of the stamped heads: an erasure or a restore loses it |
+| A leader that stores no blocks, as on a full disk | A follower stamps what has waited for 6 s. Only the leader's clock passes a minute | Only the leader: its graph stands still, and so did all stamps |
 | A clock that steps back | The minute never falls below the last one up to which all are tagged | Following it would backdate records |
 | An outage, or a clock that jumps ahead | New stamps follow the clock at once, and missed tags follow at 16 per minute | All missed tags first: a jump of ten years takes 5 million tags, and ends the notary for ten years |
 | A reference that the own chain refuses | Its member gets a stamp of its own, and then a pause | One refusal would block 63 other members for good |
@@ -32,7 +34,39 @@ signature in a sparse network, which is 87 kB of base64 for each notary. `Range.
 - `experiments/notaries/edit_proof.py` gives both verifiers 45,274 edits of the largest of those proofs: one bit of each byte, and the removal of each attestation. Both refuse all.
 - The same model wrote both verifiers' stamps, so they are less independent than the rest. A test compares their readings of 2,057 typed times, and found one difference.
 
+## Expiry
+
+A rule names notaries, and only a majority of their [votes](../docs/format.md#votes) closes its decision. A notary knows nothing of that: its vote is a function of its chain,
+and of the blocks that this covers. A node holds those with the chain, so all nodes derive the same vote, and no later block changes it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The cutoff | The first stamp with the deadline's tag *after* the first that covers the decision, or that one if it is late | The first such tag in the whole chain: each node would need the notary's whole history, and an early wrong tag would void a minute for good |
+| The first cover | Chunks of 64 blocks of the notary's chain, from the target's position in the log. All decisions of that time share them | The index, from the target upward, as for a date. It finds *a* cover, but a notary that references blocks out of order would have different first ones at different nodes. A window of sequences in the rule: honest votes would be void after an outage |
+| A long search | It waits while the other notaries can decide, and takes the index if the target has few successors | |
+| Votes that differ | `cancelled` needs a majority of its own, and `expired` waits until none is possible | Any majority against the commit: two parties could book different final states, though both are failures |
+| A barred notary | Its votes count up to its last good block. The state is `disputed` only if it could complete a majority | Disputing all its decisions |
+| Which rows a stamp concerns | A table by notary and minute: 0 once a closing block is held, else the deadline | Visiting all open rows at each stamp |
+| Streams | Stored votes are the first majority found, so a reader searches the others if those do not decide at its position | Storing all: one stopped notary keeps every row open |
+| A party with many forks | Rows keep 16 answers of a member, and a vote then searches all | The stored ones: nodes keep different ones |
+
+`TestNodesAgreeWithTheModelOfVotes` in `internal/api/decisions` compares real stores with a direct model on random histories with forks, revocations and restarts. Of 300 histories with 5,696 decisions, one differed:
+the search stopped at an `expired` that rested on a revoked notary's missing vote, where the model had `superseded`. Six planted bugs are caught, two of them only by tests added for them.
+`TestBothPartiesBookWhatTheNotariesDecide` runs the cases on real nodes. There an approval or a commit is late only while the notaries are stopped, because nodes otherwise refuse it.
+
+| `BenchmarkVotes`, 100,000 decisions, one run | Three notaries | None |
+|---|---|---|
+| Rebuild | 11.3 s (0.8 s for 10,000) | 5.1 s |
+| Following a decision | 190 µs | 104 µs |
+| A late commit | 4.5 ms (4.1 ms among 10,000) | |
+| All expire in one minute | One step of 5.6 s | |
+
 ## What is left
+
+- A notary that stamps everyone but one busy member makes each search for that member's decisions read its chain to the end, once, if the other notaries do not decide. The tracker waits for that.
+- The rows that are due in one minute are one transaction.
+- A bundle can omit an earlier cutoff or cancellation, so its commit can be wrong if the proposer has forked, or a majority of the notaries have tagged the deadline too early. It proves no expiry.
+- A node of the previous release ignores the unknown field `notaries`. The Go client and the command line detect that, and other clients must read the rule back.
 
 - A notary whose very first stamp has a clock far ahead keeps that minute.
 - An audit directory takes no date. The date of its last block covers it.

@@ -13,7 +13,8 @@ def has_blocking_note(report: Report) -> bool:
     if commit := report.get("decision", {}).get("commit"):
         signed_ids = [commit["id"], *commit["approvals"]]
         revoked_ids = {answer["id"] for answer in report["decision"]["answers"] if "creator_revoked" in answer}
-        return commit.get("meets_rule") is False or not revoked_ids.isdisjoint(signed_ids)
+        is_unproved = "votes_missing" in codes or ("commit_unproved" in codes and "meets_rule" in commit)
+        return is_unproved or not revoked_ids.isdisjoint(signed_ids)
     return "creator_revoked" in codes or ("distant_boundary" in codes and exceeds_idle_time(report))
 
 

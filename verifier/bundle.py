@@ -21,7 +21,18 @@ from codec import (
     parse_object,
     require,
 )
-from decisions import KEY_MARKER, PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
+from decisions import (
+    CLOSED_STATES,
+    KEY_MARKER,
+    PREFIX,
+    Envelope,
+    Proposal,
+    Rule,
+    decode_envelope,
+    derive_state,
+    derive_voted_state,
+    open_proposal,
+)
 from notes import NO_REQUIREMENT, Notes, Report, Requirement
 from records import (
     MIN_TIME,
@@ -55,6 +66,8 @@ def describe_rule(rule: Rule) -> Report:
     report: Report = {"parties": [party.hex() for party in rule.parties], "required_approvals": rule.required_approvals}
     if rule.deadline != MIN_TIME:
         report["deadline"] = format_time(rule.deadline)
+    if rule.notaries:
+        report["notaries"] = [notary.hex() for notary in rule.notaries]
     return report
 
 
@@ -197,7 +210,8 @@ class AttestedBlocks:
         named = []
         if commit := report.get("commit"):
             named = commit["approvals"]
-            notes.add_codes(commit["id"], commit_unproved=not commit.get("meets_rule", named))
+            has_notaries = proposal.rule and proposal.rule.notaries
+            notes.add_codes(commit["id"], commit_unproved=not has_notaries and not commit.get("meets_rule", named))
         is_closed = False
         for answer in report["answers"]:
             answer_id, verdict = parse_block_id(answer["id"]), answer["verdict"]
@@ -267,6 +281,15 @@ class AttestedBlocks:
         report["state"] = derive_state(proposal, answers, self.roster)
         if rule := proposal.rule:
             report["rule"] = describe_rule(rule)
+            if rule.notaries:
+                stamps = list_stamps(self.roster, self.blocks)
+                covers = [
+                    (stamp, verdict)
+                    for block_id, verdict in answers.items()
+                    for stamp in find_covers(stamps, self.blocks, block_id)
+                ]
+                report["state"] = derive_voted_state(rule, answers, covers, self.roster)
+                notes.add_codes(decision.id, votes_missing=report["state"] not in CLOSED_STATES.values())
             if proposal.trade:
                 report["trade"] = proposal.trade._asdict()
             answered = {block_id.creator for block_id in answers}

@@ -54,6 +54,7 @@ func TestExitCodeShowsAnUnestablishedClaim(t *testing.T) {
 		"bundles/interval.json": 0, "bundles/equivocation.json": 0, "audits/period": 0, "audits/wrong-clock": 0,
 		"bundles/rule-commit-before-approval.json": 3, "notes/approval-left-out.json": 3,
 		"notes/commit-terms-left-out.json": 3, "audits/cut-at-wrong-clock": 3,
+		"votes/committed.json": 0, "votes/late-commit.json": 3, "votes/revoked-notary.json": 3, "votes/open.json": 0,
 	} {
 		if code := runBothVerifiers(t, filepath.Join(vectorDirectory, name)); code != expected {
 			t.Errorf("%s has exit code %d, expected %d", name, code, expected)

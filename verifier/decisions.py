@@ -18,11 +18,12 @@ from codec import (
 )
 from records import MAX_TIME, MIN_TIME, Disclosure, Part, compute_verdict_tag
 from roster import Roster
+from stamps import MAX_MINUTE, MICROSECONDS_PER_MINUTE, Stamp
 
 PREFIX, TRADE_PREFIX = encode_domain("envelope"), encode_domain("trade")
 KEY_MARKER = compute_hash("inbox-key")
-RULE, SUBJECT, COPY, APPROVALS = 1, 2, 4, 8
-MAX_PARTIES = 1024
+RULE, SUBJECT, COPY, APPROVALS, NOTARIES = 1, 2, 4, 8, 16
+MAX_PARTIES, MAX_NOTARIES = 1024, 7
 CLOSED_STATES = {"commit": "committed", "cancel": "cancelled", "supersede": "superseded"}
 
 
@@ -30,6 +31,7 @@ class Rule(NamedTuple):
     parties: list[bytes]
     required_approvals: int
     deadline: int
+    notaries: list[bytes]
 
 
 class Trade(NamedTuple):
@@ -65,13 +67,21 @@ class Proposal(NamedTuple):
         return next((verdicts[tag] for tag in block.tags if tag in verdicts), None)
 
 
-def read_rule(reader: Reader, proposer: bytes) -> Rule:
+def read_rule(reader: Reader, proposer: bytes, has_notaries: bool) -> Rule:
     parties = reader.read_list("parties", 1, MAX_PARTIES, lambda reader: reader.read_fixed(8))
     check_ascending("parties", parties)
     require(proposer not in parties, f"proposer {proposer.hex()} is one of the parties")
     required_approvals = reader.read_varint("required_approvals", 1, len(parties))
     deadline = check_bounds("deadline", int.from_bytes(reader.read_fixed(8), signed=True), MIN_TIME, MAX_TIME)
-    return Rule(parties, required_approvals, deadline)
+    notaries = []
+    if has_notaries:
+        notaries = reader.read_list("notaries", 1, MAX_NOTARIES, lambda reader: reader.read_fixed(8))
+        check_ascending("notaries", notaries)
+        require(len(notaries) % 2 == 1, f"rule has {len(notaries)} notaries, expected an odd number")
+        require({proposer, *parties}.isdisjoint(notaries), "a notary is the proposer or a party")
+        minute, remainder = divmod(deadline, MICROSECONDS_PER_MINUTE)
+        require(not remainder and 0 <= minute <= MAX_MINUTE, "the deadline of a rule with notaries is no whole minute")
+    return Rule(parties, required_approvals, deadline, notaries)
 
 
 def read_id(reader: Reader) -> BlockID:
@@ -100,9 +110,10 @@ def decode_envelope(creator: bytes, content: bytes) -> Envelope:
     if not content.startswith(PREFIX):
         return Envelope(None, None, 0, None, [], None, content)
     reader = Reader(content.removeprefix(PREFIX))
-    flags = check_bounds("envelope flags", reader.read_u8(), 0, RULE | SUBJECT | COPY | APPROVALS)
+    flags = check_bounds("envelope flags", reader.read_u8(), 0, RULE | SUBJECT | COPY | APPROVALS | NOTARIES)
     require(flags & SUBJECT or not flags & (COPY | APPROVALS), "envelope has a copy or approvals without a subject")
-    rule = read_rule(reader, creator) if flags & RULE else None
+    require(flags & RULE or not flags & NOTARIES, "envelope has notaries without a rule")
+    rule = read_rule(reader, creator, bool(flags & NOTARIES)) if flags & RULE else None
     subject = read_id(reader) if flags & SUBJECT else None
     verdict = check_bounds("verdict", reader.read_u8(), 0, 5) if subject else 0
     copy = read_copy(reader, subject) if subject and flags & COPY else None
@@ -119,13 +130,16 @@ def open_proposal(block_id: BlockID, terms: Part) -> Proposal:
 
 def derive_state(proposal: Proposal, answers: dict[BlockID, str], roster: Roster) -> str:
     """Return the state that answers give. They hold one verdict per member."""
-    verdicts = list(answers.values())
-    closed_state = next((CLOSED_STATES[verdict] for verdict in verdicts if verdict in CLOSED_STATES), None)
+    closed_state = next((CLOSED_STATES[verdict] for verdict in answers.values() if verdict in CLOSED_STATES), None)
     if closed_state is None and roster.get_member(proposal.id.creator).last_good_block is not None:
         return "disputed"
     if proposal.rule is None or closed_state in ("cancelled", "superseded"):
         return closed_state or "pending"
-    party_count, required = len(proposal.rule.parties), proposal.rule.required_approvals
+    return derive_rule_state(proposal.rule, closed_state, answers, roster)
+
+
+def derive_rule_state(rule: Rule, closed_state: str | None, answers: dict[BlockID, str], roster: Roster) -> str:
+    verdicts, party_count, required = list(answers.values()), len(rule.parties), rule.required_approvals
     unanswered_count = party_count - verdicts.count("approve") - verdicts.count("reject")
     if closed_state is None:
         verdicts = [verdict for block_id, verdict in answers.items() if not roster.is_revoked(block_id)]
@@ -134,3 +148,31 @@ def derive_state(proposal: Proposal, answers: dict[BlockID, str], roster: Roster
     if verdicts.count("approve") >= required:
         return closed_state or "approved"
     return "pending" if verdicts.count("approve") + unanswered_count >= required else "disputed"
+
+
+def derive_vote(rule: Rule, covers: list[tuple[Stamp, str]]) -> str | None:
+    """Return a notary's vote, unless that is for expiry. covers has its first stamp and the verdict of each answer."""
+    for stamp in sorted(stamp for stamp, _ in covers):
+        verdicts = [verdict for other, verdict in covers if other.id.sequence <= stamp.id.sequence]
+        if stamp.get_end() > rule.deadline:
+            return None
+        for verdict, state in CLOSED_STATES.items():
+            if verdict in verdicts and (verdict != "commit" or verdicts.count("approve") >= rule.required_approvals):
+                return state
+    return None
+
+
+def derive_voted_state(rule: Rule, answers: dict[BlockID, str], covers: list[tuple[Stamp, str]], roster: Roster) -> str:
+    """Return the state under a rule with notaries. covers has no stamp of a revoked member."""
+    votes = [derive_vote(rule, [each for each in covers if each[0].id.creator == notary]) for notary in rule.notaries]
+    revoked_count = sum(
+        notary in roster.members and roster.members[notary].last_good_block is not None for notary in rule.notaries
+    )
+    majority = len(rule.notaries) // 2 + 1
+    for state in CLOSED_STATES.values():
+        if votes.count(state) >= majority:
+            return state
+    # A bundle holds one closing block, so all its votes are equal.
+    if revoked_count and sum(map(bool, votes)) + revoked_count >= majority:
+        return "disputed"
+    return derive_rule_state(rule, None, answers, roster)

@@ -9,6 +9,7 @@ from roster import Roster
 
 MAX_MINUTE = 4_223_371_678
 MICROSECONDS_PER_MINUTE = 60 * 10**6
+STAMP_MARKER = compute_hash("stamp")
 BYTES_BY_DIGIT = {compute_hash("minute-byte", bytes([value]))[:4]: value for value in range(256)}
 
 
@@ -61,8 +62,10 @@ def parse_minute_tag(tag: bytes) -> int | None:
 
 
 def parse_stamp(block: Block) -> Stamp | None:
-    minutes = [minute for minute in map(parse_minute_tag, block.tags) if minute is not None]
-    return Stamp(block.id, max(minutes), block.references) if 0 < len(minutes) == len(block.tags) else None
+    if block.tags[:1] != [STAMP_MARKER]:
+        return None
+    minutes = [minute for minute in map(parse_minute_tag, block.tags[1:]) if minute is not None]
+    return Stamp(block.id, max(minutes), block.references) if 0 < len(minutes) == len(block.tags) - 1 else None
 
 
 def list_stamps(roster: Roster, blocks: dict[BlockID, Block]) -> list[Stamp]:

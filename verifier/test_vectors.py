@@ -126,3 +126,4 @@ class VectorTest(unittest.TestCase):
         self.check_vectors("bundles", compute_fields)
         self.check_vectors("notes", compute_fields)
         self.check_vectors("dates", compute_fields)
+        self.check_vectors("votes", compute_fields)

@@ -89,7 +89,7 @@ const (
 	DecisionState_DECISION_STATE_UNSPECIFIED DecisionState = 0
 	// The rule is not yet met. A proposal without a rule is pending until it is closed.
 	DecisionState_DECISION_STATE_PENDING DecisionState = 1
-	// The rule is met, so the proposer may commit.
+	// The rule is met, so the proposer may commit. With notaries, this and the previous state last until their votes.
 	DecisionState_DECISION_STATE_APPROVED DecisionState = 2
 	// Too many parties have rejected.
 	DecisionState_DECISION_STATE_REJECTED DecisionState = 3
@@ -99,6 +99,8 @@ const (
 	DecisionState_DECISION_STATE_SUPERSEDED DecisionState = 6
 	// The outcome depends on a convicted or revoked member, or the proposer has committed against the rule.
 	DecisionState_DECISION_STATE_DISPUTED DecisionState = 7
+	// The notaries of the rule have not stamped a commit with its approvals before the deadline.
+	DecisionState_DECISION_STATE_EXPIRED DecisionState = 8
 )
 
 // Enum value maps for DecisionState.
@@ -112,6 +114,7 @@ var (
 		5: "DECISION_STATE_CANCELLED",
 		6: "DECISION_STATE_SUPERSEDED",
 		7: "DECISION_STATE_DISPUTED",
+		8: "DECISION_STATE_EXPIRED",
 	}
 	DecisionState_value = map[string]int32{
 		"DECISION_STATE_UNSPECIFIED": 0,
@@ -122,6 +125,7 @@ var (
 		"DECISION_STATE_CANCELLED":   5,
 		"DECISION_STATE_SUPERSEDED":  6,
 		"DECISION_STATE_DISPUTED":    7,
+		"DECISION_STATE_EXPIRED":     8,
 	}
 )
 
@@ -168,6 +172,8 @@ const (
 	// A restore has lost an own record of a decision, and no node can tell whether a later erasure, which this stream has
 	// not delivered, had named it. Only decision.record_id is set.
 	ChangeKind_CHANGE_KIND_LOST ChangeKind = 5
+	// The votes of the notaries have changed the state.
+	ChangeKind_CHANGE_KIND_VOTES ChangeKind = 6
 )
 
 // Enum value maps for ChangeKind.
@@ -179,6 +185,7 @@ var (
 		3: "CHANGE_KIND_REEVALUATED",
 		4: "CHANGE_KIND_ERASED",
 		5: "CHANGE_KIND_LOST",
+		6: "CHANGE_KIND_VOTES",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED": 0,
@@ -187,6 +194,7 @@ var (
 		"CHANGE_KIND_REEVALUATED": 3,
 		"CHANGE_KIND_ERASED":      4,
 		"CHANGE_KIND_LOST":        5,
+		"CHANGE_KIND_VOTES":       6,
 	}
 )
 
@@ -566,10 +574,15 @@ type Rule struct {
 	Parties []string `protobuf:"bytes,1,rep,name=parties,proto3" json:"parties,omitempty"`
 	// In a request, 0 selects all parties.
 	RequiredApprovals uint32 `protobuf:"varint,2,opt,name=required_approvals,json=requiredApprovals,proto3" json:"required_approvals,omitempty"`
-	// Sets Decision.overdue, and nothing else.
+	// Without notaries it sets Decision.overdue, and nothing else. With them it must be a whole minute.
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// In a response, the name of each party.
-	PartyNames    []string `protobuf:"bytes,4,rep,name=party_names,json=partyNames,proto3" json:"party_names,omitempty"`
+	PartyNames []string `protobuf:"bytes,4,rep,name=party_names,json=partyNames,proto3" json:"party_names,omitempty"`
+	// An odd number, up to 7, of members other than the proposer and the parties. Only a majority of their votes then closes
+	// the decision, which expires unless they stamp its commit and approvals before the deadline.
+	Notaries []string `protobuf:"bytes,5,rep,name=notaries,proto3" json:"notaries,omitempty"`
+	// In a response, the name of each notary.
+	NotaryNames   []string `protobuf:"bytes,6,rep,name=notary_names,json=notaryNames,proto3" json:"notary_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +641,20 @@ func (x *Rule) GetDeadline() *timestamppb.Timestamp {
 func (x *Rule) GetPartyNames() []string {
 	if x != nil {
 		return x.PartyNames
+	}
+	return nil
+}
+
+func (x *Rule) GetNotaries() []string {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
+}
+
+func (x *Rule) GetNotaryNames() []string {
+	if x != nil {
+		return x.NotaryNames
 	}
 	return nil
 }
@@ -1206,7 +1233,7 @@ type Decision struct {
 	RecordId string `protobuf:"bytes,7,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// The proposer's earlier proposal that this one states to replace. Only that one's state shows that it is withdrawn.
 	Supersedes string `protobuf:"bytes,8,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
-	// The names of the parties that have yet to answer. Empty once the decision is closed.
+	// The names of the parties that have yet to answer. After the closing block, those of the notaries whose votes it awaits.
 	AwaitedNames []string `protobuf:"bytes,9,rep,name=awaited_names,json=awaitedNames,proto3" json:"awaited_names,omitempty"`
 	// The kind of the record record_id, and set with it. Each member chooses its own. The change of an erasure has it only
 	// with filter.kind, include_terms or a token that is limited to kinds, and that of a lost record never.
@@ -2261,13 +2288,15 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"supersedes\x120\n" +
 	"\aclosing\x18\n" +
 	" \x01(\v2\x16.lace.v1.MemberVerdictR\aclosing\x12)\n" +
-	"\x05trade\x18\v \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xa8\x01\n" +
+	"\x05trade\x18\v \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xe7\x01\n" +
 	"\x04Rule\x12\x18\n" +
 	"\aparties\x18\x01 \x03(\tR\aparties\x12-\n" +
 	"\x12required_approvals\x18\x02 \x01(\rR\x11requiredApprovals\x126\n" +
 	"\bdeadline\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x1f\n" +
 	"\vparty_names\x18\x04 \x03(\tR\n" +
-	"partyNames\"\x90\x01\n" +
+	"partyNames\x12\x1a\n" +
+	"\bnotaries\x18\x05 \x03(\tR\bnotaries\x12!\n" +
+	"\fnotary_names\x18\x06 \x03(\tR\vnotaryNames\"\x90\x01\n" +
 	"\x15RecordProposalRequest\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.lace.v1.AppendRequestR\x06record\x12!\n" +
 	"\x04rule\x18\x02 \x01(\v2\r.lace.v1.RuleR\x04rule\x12$\n" +
@@ -2408,7 +2437,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x0eVERDICT_REJECT\x10\x02\x12\x12\n" +
 	"\x0eVERDICT_COMMIT\x10\x03\x12\x12\n" +
 	"\x0eVERDICT_CANCEL\x10\x04\x12\x15\n" +
-	"\x11VERDICT_SUPERSEDE\x10\x05*\xfd\x01\n" +
+	"\x11VERDICT_SUPERSEDE\x10\x05*\x99\x02\n" +
 	"\rDecisionState\x12\x1e\n" +
 	"\x1aDECISION_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16DECISION_STATE_PENDING\x10\x01\x12\x1b\n" +
@@ -2417,7 +2446,8 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x18DECISION_STATE_COMMITTED\x10\x04\x12\x1c\n" +
 	"\x18DECISION_STATE_CANCELLED\x10\x05\x12\x1d\n" +
 	"\x19DECISION_STATE_SUPERSEDED\x10\x06\x12\x1b\n" +
-	"\x17DECISION_STATE_DISPUTED\x10\a*\xa4\x01\n" +
+	"\x17DECISION_STATE_DISPUTED\x10\a\x12\x1a\n" +
+	"\x16DECISION_STATE_EXPIRED\x10\b*\xbb\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -2425,7 +2455,8 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x13CHANGE_KIND_VERDICT\x10\x02\x12\x1b\n" +
 	"\x17CHANGE_KIND_REEVALUATED\x10\x03\x12\x16\n" +
 	"\x12CHANGE_KIND_ERASED\x10\x04\x12\x14\n" +
-	"\x10CHANGE_KIND_LOST\x10\x05B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
+	"\x10CHANGE_KIND_LOST\x10\x05\x12\x15\n" +
+	"\x11CHANGE_KIND_VOTES\x10\x06B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
 var (
 	file_lacev1_decisions_proto_rawDescOnce sync.Once

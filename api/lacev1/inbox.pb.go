@@ -42,20 +42,26 @@ const (
 	TradeState_TRADE_STATE_DISPUTED TradeState = 7
 	// The record of the trade's last decision is erased, so its outcome is unknown, and it gets no other.
 	TradeState_TRADE_STATE_ERASED TradeState = 8
+	// The notaries' deadline has passed without a commit. Both sides can submit the trade again with a later one.
+	TradeState_TRADE_STATE_EXPIRED TradeState = 9
+	// The decision has a commit or a cancellation, or is disputed, and awaits the notaries' votes. This state is not final.
+	TradeState_TRADE_STATE_VOTING TradeState = 10
 )
 
 // Enum value maps for TradeState.
 var (
 	TradeState_name = map[int32]string{
-		0: "TRADE_STATE_UNSPECIFIED",
-		1: "TRADE_STATE_UNADDRESSABLE",
-		2: "TRADE_STATE_PROPOSED",
-		3: "TRADE_STATE_MISMATCHED",
-		4: "TRADE_STATE_APPROVED",
-		5: "TRADE_STATE_COMMITTED",
-		6: "TRADE_STATE_REJECTED",
-		7: "TRADE_STATE_DISPUTED",
-		8: "TRADE_STATE_ERASED",
+		0:  "TRADE_STATE_UNSPECIFIED",
+		1:  "TRADE_STATE_UNADDRESSABLE",
+		2:  "TRADE_STATE_PROPOSED",
+		3:  "TRADE_STATE_MISMATCHED",
+		4:  "TRADE_STATE_APPROVED",
+		5:  "TRADE_STATE_COMMITTED",
+		6:  "TRADE_STATE_REJECTED",
+		7:  "TRADE_STATE_DISPUTED",
+		8:  "TRADE_STATE_ERASED",
+		9:  "TRADE_STATE_EXPIRED",
+		10: "TRADE_STATE_VOTING",
 	}
 	TradeState_value = map[string]int32{
 		"TRADE_STATE_UNSPECIFIED":   0,
@@ -67,6 +73,8 @@ var (
 		"TRADE_STATE_REJECTED":      6,
 		"TRADE_STATE_DISPUTED":      7,
 		"TRADE_STATE_ERASED":        8,
+		"TRADE_STATE_EXPIRED":       9,
+		"TRADE_STATE_VOTING":        10,
 	}
 )
 
@@ -167,8 +175,9 @@ type Trade struct {
 	Counterparty string `protobuf:"bytes,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// Compared byte for byte, so use a canonical encoding, such as that of the Go package settlement.
 	Terms []byte `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
-	// That of the rule. It must be equal too.
+	// Those of the rule. They must be equal too.
 	Deadline      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Notaries      []string               `protobuf:"bytes,6,rep,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +243,13 @@ func (x *Trade) GetTerms() []byte {
 func (x *Trade) GetDeadline() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Deadline
+	}
+	return nil
+}
+
+func (x *Trade) GetNotaries() []string {
+	if x != nil {
+		return x.Notaries
 	}
 	return nil
 }
@@ -998,13 +1014,14 @@ var File_lacev1_inbox_proto protoreflect.FileDescriptor
 
 const file_lacev1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x12lacev1/inbox.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x01\n" +
+	"\x12lacev1/inbox.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x01\n" +
 	"\x05Trade\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\"\n" +
 	"\fcounterparty\x18\x03 \x01(\tR\fcounterparty\x12\x14\n" +
 	"\x05terms\x18\x04 \x01(\fR\x05terms\x126\n" +
-	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"b\n" +
+	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x1a\n" +
+	"\bnotaries\x18\x06 \x03(\tR\bnotaries\"b\n" +
 	"\n" +
 	"TradeLabel\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
@@ -1062,7 +1079,7 @@ const file_lacev1_inbox_proto_rawDesc = "" +
 	"\x11WatchInboxRequest\x12,\n" +
 	"\x06filter\x18\x01 \x01(\v2\x14.lace.v1.InboxFilterR\x06filter\"C\n" +
 	"\x12WatchInboxResponse\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.lace.v1.InboxEntryR\aentries*\xff\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.lace.v1.InboxEntryR\aentries*\xb0\x02\n" +
 	"\n" +
 	"TradeState\x12\x1b\n" +
 	"\x17TRADE_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -1073,7 +1090,10 @@ const file_lacev1_inbox_proto_rawDesc = "" +
 	"\x15TRADE_STATE_COMMITTED\x10\x05\x12\x18\n" +
 	"\x14TRADE_STATE_REJECTED\x10\x06\x12\x18\n" +
 	"\x14TRADE_STATE_DISPUTED\x10\a\x12\x16\n" +
-	"\x12TRADE_STATE_ERASED\x10\b*\x94\x01\n" +
+	"\x12TRADE_STATE_ERASED\x10\b\x12\x17\n" +
+	"\x13TRADE_STATE_EXPIRED\x10\t\x12\x16\n" +
+	"\x12TRADE_STATE_VOTING\x10\n" +
+	"*\x94\x01\n" +
 	"\n" +
 	"InboxState\x12\x1b\n" +
 	"\x17INBOX_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +

@@ -2,7 +2,7 @@
 // trade that both lists have with equal terms exactly once, however often a copy or a node is killed. Nothing passes
 // between the copies but blocks. It uses only the public packages.
 //
-//	payments -profile P -trades FILE.csv -ledger FILE
+//	payments -profile P -trades FILE.csv -ledger FILE [-deadline TIME -notaries A,B,C]
 //
 // Submitting a trade is idempotent, so the program keeps no state for that and repeats it after a restart. Booking is
 // not. For that step it follows one stream of changes, and writes the payments and the stream's cursor to its ledger in
@@ -17,10 +17,12 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
@@ -34,16 +36,22 @@ func main() {
 	profilePath := flag.String("profile", "", "client profile")
 	tradesPath := flag.String("trades", "", "CSV file of this member's trades, as for 'lace inbox settle'")
 	ledgerPath := flag.String("ledger", "", "file of booked payments")
+	var deadline time.Time
+	flag.TextVar(&deadline, "deadline", deadline, "whole minute, in RFC 3339, at which open trades expire")
+	notaries := flag.String("notaries", "", "members whose stamps decide that, separated by commas")
 	flag.Parse()
-	log.Fatal(run(context.Background(), *profilePath, *tradesPath, *ledgerPath))
+	trades, err := readTrades(*tradesPath)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for i := 0; i < len(trades) && (*notaries != "" || !deadline.IsZero()); i++ {
+		trades[i].Deadline, trades[i].Notaries = timestamppb.New(deadline), strings.Split(*notaries, ",")
+	}
+	log.Fatal(run(context.Background(), *profilePath, *ledgerPath, trades))
 }
 
 // run returns only with an error.
-func run(ctx context.Context, profilePath, tradesPath, ledgerPath string) error {
-	trades, err := readTrades(tradesPath)
-	if err != nil {
-		return err
-	}
+func run(ctx context.Context, profilePath, ledgerPath string, trades []*lacev1.Trade) error {
 	profile, err := client.LoadProfile(profilePath)
 	if err != nil {
 		return err
@@ -88,6 +96,8 @@ func settleTrades(ctx context.Context, api *client.Client, trades []*lacev1.Trad
 			log.Printf("trade %s is refused: %v", update.Trade.GetReference(), update.Err)
 		case state == lacev1.TradeState_TRADE_STATE_MISMATCHED, state == lacev1.TradeState_TRADE_STATE_REJECTED:
 			log.Printf("trade %s needs a review: %v", update.Trade.GetReference(), state)
+		case state == lacev1.TradeState_TRADE_STATE_EXPIRED:
+			log.Printf("trade %s has expired at both sides, so its funds are free", update.Trade.GetReference())
 		}
 	}
 	return nil

@@ -27,7 +27,7 @@ func newDecisionsCommand(env *environment) *cobra.Command {
 
 // addDecisionFilterFlags returns the function that reads the flags.
 func addDecisionFilterFlags(command *cobra.Command) func() (*lacev1.DecisionFilter, error) {
-	const states = "pending, approved, rejected, committed, cancelled, superseded, disputed"
+	const states = "pending, approved, rejected, committed, cancelled, superseded, disputed, expired"
 	names := command.Flags().StringSlice("state", nil, "only these `states`: "+states)
 	party := command.Flags().String("party", "", "only decisions that this `member` has proposed or is a party of")
 	isOverdue := command.Flags().Bool("overdue", false, "only open decisions whose deadline has passed")
@@ -265,5 +265,8 @@ func writeRule(w io.Writer, rule *lacev1.Rule) {
 	fmt.Fprintf(w, "rule\t%d of %s\n", rule.GetRequiredApprovals(), strings.Join(rule.GetPartyNames(), ", "))
 	if rule.GetDeadline() != nil {
 		fmt.Fprintf(w, "deadline\t%s\n", formatTimestamp(rule.GetDeadline()))
+	}
+	if names := rule.GetNotaryNames(); len(names) > 0 {
+		fmt.Fprintf(w, "notaries\t%s\n", strings.Join(names, ", "))
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -57,7 +58,7 @@ func addProposalFlags(command *cobra.Command) *proposalFlags {
 		"`members` that may answer (default: any holder of the disclosure)",
 	)
 	flags.Uint32Var(&f.rule.RequiredApprovals, "approvals", 0, "`number` of parties that must approve (default: all)")
-	flags.Var(timestampFlag{&f.rule.Deadline}, "deadline", "date or time after which the decision is shown as overdue")
+	addDeadlineFlags(command, &f.rule.Deadline, &f.rule.Notaries)
 	flags.StringVar(&f.disclosurePath, "disclosure", "", "write the disclosure for the counterparties to this `file`")
 	flags.StringSliceVar(
 		&f.partNames,
@@ -68,6 +69,20 @@ func addProposalFlags(command *cobra.Command) *proposalFlags {
 	return f
 }
 
+func addDeadlineFlags(command *cobra.Command, deadline **timestamppb.Timestamp, notaries *[]string) {
+	command.Flags().Var(
+		timestampFlag{deadline},
+		"deadline",
+		"date or time at which the decision is overdue or, with --notaries, expires",
+	)
+	command.Flags().StringSliceVar(
+		notaries,
+		"notaries",
+		nil,
+		"odd number of other `members` whose stamps decide whether the commit is in time",
+	)
+}
+
 func (f *proposalFlags) loadRequest(
 	env *environment,
 	termsPath string,
@@ -75,8 +90,8 @@ func (f *proposalFlags) loadRequest(
 	request = new(lacev1.RecordProposalRequest)
 	if len(f.rule.GetParties()) > 0 {
 		request.Rule = &f.rule
-	} else if f.rule.GetRequiredApprovals() != 0 || f.rule.GetDeadline() != nil {
-		return nil, errors.New("--approvals and --deadline need --parties")
+	} else if f.rule.GetRequiredApprovals() != 0 || f.rule.GetDeadline() != nil || len(f.rule.GetNotaries()) > 0 {
+		return nil, errors.New("--approvals, --deadline and --notaries need --parties")
 	}
 	if request.Parts, err = parsePartNames(f.partNames); err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func addTradeFlags(command *cobra.Command) *tradeFlags {
 	flags.StringVar(&f.trade.Reference, "trade-reference", "", "random `UUID` that both sides know, such as the UETR")
 	flags.StringVar(&f.trade.Counterparty, "counterparty", "", "the other `member`")
 	flags.StringVar(&f.trade.Kind, "kind", settlement.Kind, "private `name` of the trade's type")
-	flags.Var(timestampFlag{&f.trade.Deadline}, "deadline", "date or time after which the decision is shown as overdue")
+	addDeadlineFlags(command, &f.trade.Deadline, &f.trade.Notaries)
 	flags.StringVar(&f.termsPath, "terms", "", "`file` with terms other than a payment, which are compared byte for byte")
 	flags.StringVar(&f.payment.Amount, "amount", "", "the payment's `amount`")
 	flags.StringVar(&f.payment.Currency, "currency", "", "its currency `code`")
@@ -114,6 +114,8 @@ Running it again is safe, and continues the open ones.`,
 	kind := command.Flags().String("kind", settlement.Kind, "private `name` of the trades' type")
 	wait := command.Flags().Duration("wait", time.Minute, "end once no trade has advanced for this long")
 	isDryRun := command.Flags().Bool("dry-run", false, "only print the canonical terms of each trade")
+	var shared lacev1.Trade
+	addDeadlineFlags(command, &shared.Deadline, &shared.Notaries)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		text, err := env.readText(arguments[0], settlement.MaxListBytes)
 		if err != nil {
@@ -127,6 +129,9 @@ Running it again is safe, and continues the open ones.`,
 			return env.printTerms(trades)
 		}
 		return env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+			for _, trade := range trades {
+				trade.Deadline, trade.Notaries = shared.GetDeadline(), shared.GetNotaries()
+			}
 			return env.settleTrades(command.Context(), api, trades, *wait)
 		})(command, arguments)
 	}

@@ -209,6 +209,9 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 		if !rule.Deadline.IsZero() {
 			fmt.Fprintf(w, "deadline\t%s\n", rule.Deadline.Format(time.RFC3339))
 		}
+		if len(rule.Notaries) > 0 {
+			fmt.Fprintf(w, "notaries\t%s\n", formatParties(members, rule.Notaries))
+		}
 	}
 	for _, answer := range report.Answers {
 		verdict := "answer"
@@ -229,7 +232,7 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 
 func describeCommit(w io.Writer, report *bundle.DecisionReport) {
 	commit := report.Commit
-	if commit == nil {
+	if commit == nil || report.HasNotaries() {
 		return
 	}
 	for _, approval := range commit.Approvals {

@@ -22,6 +22,10 @@ func (s standing) describeRule(rule *decision.Rule) *lacev1.Rule {
 	for _, party := range rule.Parties {
 		described.PartyNames = append(described.PartyNames, s.getName(party))
 	}
+	for _, notary := range rule.Notaries {
+		described.Notaries = append(described.Notaries, notary.String())
+		described.NotaryNames = append(described.NotaryNames, s.getName(notary))
+	}
 	if !rule.Deadline.IsZero() {
 		described.Deadline = timestamppb.New(rule.Deadline)
 	}

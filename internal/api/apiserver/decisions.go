@@ -120,7 +120,7 @@ func (s *decisionService) parseDecisionFilter(
 		filter.OverdueAt = time.Now()
 	}
 	for _, state := range request.GetStates() {
-		if state < lacev1.DecisionState_DECISION_STATE_PENDING || state > lacev1.DecisionState_DECISION_STATE_DISPUTED {
+		if state < lacev1.DecisionState_DECISION_STATE_PENDING || state > lacev1.DecisionState_DECISION_STATE_EXPIRED {
 			return nil, newInvalidArgument("filter.states has %v, which is no state of a decision", state)
 		}
 		filter.States = append(filter.States, decision.State(state))

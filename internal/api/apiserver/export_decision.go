@@ -254,7 +254,10 @@ func (e *exporter) addVerdicts(
 	// Of a forked member's verdicts, an approval that the commit names selects the branch, or else one that counts.
 	isInBundle := map[block.ID]bool{}
 	for _, isSelected := range []func(*decisions.Answer) bool{
-		func(answer *decisions.Answer) bool { return answer.IsNamed },
+		func(answer *decisions.Answer) bool {
+			return answer.IsNamed || current.HasNotaries() && current.IsFinal() && current.Closing != nil &&
+				answer.Block == current.Closing.Block
+		},
 		func(answer *decisions.Answer) bool { return !answer.IsNamed && answer.Counts() },
 		func(answer *decisions.Answer) bool {
 			return !answer.Counts() && !e.hasVoidAdmission(answer.Block.Creator)
@@ -267,6 +270,9 @@ func (e *exporter) addVerdicts(
 				}
 			}
 		}
+	}
+	if err := e.addVotes(ctx, current, isInBundle, ranges); err != nil {
+		return nil, err
 	}
 	closing := current.Closing
 	switch hasCommit := closing != nil && closing.Verdict == block.VerdictCommit && isInBundle[closing.Block]; {

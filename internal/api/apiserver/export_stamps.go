@@ -10,7 +10,9 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/stamps"
@@ -53,6 +55,37 @@ func (e *exporter) addDateProof(ctx context.Context, target feed.Block, ranges *
 			"for an older one, date an interval that ends later", target.ID, lacev1.MaxExportBlocks/2)
 }
 
+// addVotes adds the stamps of the closing block and the approvals, if the notaries have voted for that closing.
+func (e *exporter) addVotes(
+	ctx context.Context,
+	current *decisions.Decision,
+	isInBundle map[block.ID]bool,
+	ranges *rangeSet,
+) error {
+	if !current.HasNotaries() || !current.IsFinal() || current.State == decision.Expired {
+		return nil
+	}
+	for _, answer := range current.Answers {
+		isNeeded := answer.Block == current.Closing.Block ||
+			answer.Verdict == block.VerdictApprove && current.State == decision.Committed
+		if !isNeeded || !isInBundle[answer.Block] {
+			continue
+		}
+		target, err := e.decisions.LoadProposal(answer.Block)
+		if err != nil {
+			return err
+		}
+		covers, err := e.stamps.FindNearest(ctx, e.newStampQuery(target, current.Rule.Notaries))
+		if err == nil {
+			_, err = ranges.addCovers(target.ID, covers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // waitForStamps waits only for those of a new block.
 func (e *exporter) waitForStamps(ctx context.Context, target feed.Block) ([]stamps.Cover, error) {
 	for age := max(time.Since(target.ExposedAt), 0); ; age += stampPollInterval {
@@ -62,7 +95,11 @@ func (e *exporter) waitForStamps(ctx context.Context, target feed.Block) ([]stam
 				return nil, err
 			}
 		}
-		covers, err := e.findStamps(ctx, target, e.notaries)
+		var covers []stamps.Cover
+		err := admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() (err error) {
+			covers, err = e.stamps.FindNearest(ctx, e.newStampQuery(target, e.notaries))
+			return err
+		})
 		if isLast || err != nil || len(covers) > 0 && (len(covers) == len(e.notaries) ||
 			len(e.notaries) == 0 && age >= usualStampDelay) {
 			return covers, err
@@ -73,25 +110,16 @@ func (e *exporter) waitForStamps(ctx context.Context, target feed.Block) ([]stam
 	}
 }
 
-// findStamps returns those of notaries, or of any member if that is empty. It omits barred members, since a verifier knows
-// of no conviction.
-func (e *exporter) findStamps(
-	ctx context.Context,
-	target feed.Block,
-	notaries []block.MemberID,
-) (covers []stamps.Cover, err error) {
-	query := stamps.NearestQuery{
+// newStampQuery selects the stamps of notaries, or of any member if that is empty. It omits barred members, since a
+// verifier knows of no conviction.
+func (e *exporter) newStampQuery(target feed.Block, notaries []block.MemberID) stamps.NearestQuery {
+	return stamps.NearestQuery{
 		Target: target, MaxDistance: lacev1.MaxExportBlocks / 2,
 		ExpectedCount: cmp.Or(len(notaries), maxListedMembers), RequiredCount: len(notaries)/2 + 1,
 		Selects: func(member block.MemberID) bool {
 			return (len(notaries) == 0 || slices.Contains(notaries, member)) && !e.Replica.IsBarred(member)
 		},
 	}
-	err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() (err error) {
-		covers, err = e.stamps.FindNearest(ctx, query)
-		return err
-	})
-	return covers, err
 }
 
 // addCovers adds each stamp with the blocks that link its reference to target, unless those are on another branch.

@@ -84,7 +84,7 @@ func TestDateProofAtThePeakOf300MembersIsSmall(t *testing.T) {
 	pointers = append(pointers, block.Pointer{ID: f.chains[0].Head(), Kind: block.PointerReference})
 	for notary := 1; notary <= 3; notary++ {
 		f.appendPeakRange(notary)
-		f.chains[notary].AppendHeader(block.Header{Pointers: pointers, Tags: []block.Tag{stampMinute.ComputeTag()}})
+		f.chains[notary].AppendHeader(block.Header{Pointers: pointers, Tags: block.NewStampTags(stampMinute)})
 		f.appendPeakRange(notary)
 	}
 	size := f.expectNotaries(f.chains[0].IDAt(2), nil, "member-1", "member-2", "member-3")
@@ -95,19 +95,19 @@ func TestDateProofAtThePeakOf300MembersIsSmall(t *testing.T) {
 
 func TestDatedExportFindsOnlyStampsThatCount(t *testing.T) {
 	t.Parallel()
-	f, tag := startFixture(t, 6), stampMinute.ComputeTag()
+	f, tags := startFixture(t, 6), block.NewStampTags(stampMinute)
 	creator := f.chains[5]
 	f.exposeEarlier(creator.Extend(3))
 	target, fork := creator.IDAt(2), creator.Fork(1)
 	f.exposeEarlier(fork.Extend(3))
-	f.exposeReference(1, creator.IDAt(1), tag)
-	f.exposeReference(1, fork.Head(), tag)
+	f.exposeReference(1, creator.IDAt(1), tags...)
+	f.exposeReference(1, fork.Head(), tags...)
 	f.exposeReference(1, target)
 	_, err := f.exportDated(target)
 	f.expectCode("no stamp", err, connect.CodeFailedPrecondition)
 
-	f.exposeReference(2, target, tag)
-	f.exposeReference(3, creator.Head(), tag)
+	f.exposeReference(2, target, tags...)
+	f.exposeReference(3, creator.Head(), tags...)
 	f.expectNotaries(target, nil, "member-2", "member-3")
 	f.expectNotaries(target, []string{"member-3", "member-1", "Member-3"}, "member-3")
 	f.expectNotaries(fork.IDAt(2), nil, "member-1")
@@ -116,7 +116,7 @@ func TestDatedExportFindsOnlyStampsThatCount(t *testing.T) {
 	for range 20 {
 		f.exposeEarlier(creator.Extend(256))
 	}
-	f.exposeReference(4, creator.Head(), tag)
+	f.exposeReference(4, creator.Head(), tags...)
 	f.expectNotaries(target, nil, "member-2", "member-3")
 	f.expectNotaries(target, []string{"member-2", "member-4"}, "member-2", "member-4")
 
@@ -136,6 +136,6 @@ func TestRepeatedReferencesHideNoStamp(t *testing.T) {
 		}
 		f.expose(f.chains[1].Publish())
 	}
-	f.exposeReference(2, target, stampMinute.ComputeTag())
+	f.exposeReference(2, target, block.NewStampTags(stampMinute)...)
 	f.expectNotaries(target, nil, "member-2")
 }

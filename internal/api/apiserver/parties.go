@@ -43,6 +43,22 @@ func (s *backend) resolveParties(
 	return parties, names, nil
 }
 
+// resolveNotaries returns the members in ascending order, once the node has the stamps of them that a sibling has.
+func (s *backend) resolveNotaries(ctx context.Context, field string, texts []string) ([]block.MemberID, error) {
+	if len(texts) == 0 {
+		return nil, nil
+	}
+	if err := s.awaitRosterForNames(ctx, texts); err != nil {
+		return nil, err
+	}
+	notaries, err := s.resolveMembers(field, texts)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(notaries, block.MemberID.Compare)
+	return notaries, s.awaitSiblingFrontier(ctx, newScope(notaries...))
+}
+
 // resolveAwaitedMembers returns the members of a ListVerdicts request. Of several members with one name, it prefers the
 // only one that may answer proposal, which can precede a readmission.
 func (s *backend) resolveAwaitedMembers(

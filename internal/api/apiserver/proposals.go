@@ -96,6 +96,9 @@ func (s *decisionService) parseRule(
 	if request.GetDeadline() != nil {
 		rule.Deadline = request.GetDeadline().AsTime()
 	}
+	if rule.Notaries, err = s.resolveNotaries(ctx, "rule.notaries", request.GetNotaries()); err != nil {
+		return nil, names, err
+	}
 	if err := rule.Validate(s.Self.Member); err != nil {
 		return nil, names, cmp.Or(names.Ambiguity, newInvalidArgument("%v", err))
 	}

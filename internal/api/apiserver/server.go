@@ -208,7 +208,7 @@ func New(options Options) (*Server, error) {
 	}
 	shared.decisions = decisions.Start(decisions.Options{
 		Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
-		Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
+		Index: references, Matcher: matcher, Stamps: shared.stamps, Logger: options.Logger, OnSubmit: markSubmitted,
 		FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
 		GetHistory: func() uint64 { return options.Sequencer.Status().ClusterID.Time }, AreBlocksLost: shared.areBlocksLost,
 		IsUpgradeFinalized: shared.isUpgradeFinalized, FetchState: options.FetchState,

@@ -58,6 +58,12 @@ func (s *inboxService) parseTrade(
 	if counterparty, err = s.resolveMember("trade.counterparty", counterpartyName); counterparty == s.Self.Member {
 		err = newInvalidArgument("trade.counterparty is %q, which is this member", counterpartyName)
 	}
+	if err == nil {
+		trade.Notaries, err = s.resolveNotaries(ctx, "trade.notaries", request.GetNotaries())
+	}
+	if invalid := trade.NewRule(counterparty).Validate(s.Self.Member); err == nil && invalid != nil {
+		err = newInvalidArgument("trade: %v", invalid)
+	}
 	return trade, counterparty, err
 }
 

@@ -200,12 +200,18 @@ func (s *decisionService) evaluateShown(ctx context.Context, proposal *decision.
 	return current, s.awaitDocumentHolder(ctx)
 }
 
-// appendShown appends the blocks that a decision's state depends on: its verdicts, and the last good block of each
-// revoked member that has given one.
+// appendShown appends the blocks that a decision's state depends on: its verdicts and votes, and the last good block of
+// each revoked member that has given one.
 func (s *backend) appendShown(shown []block.ID, current *decisions.Decision) []block.ID {
+	start := len(shown)
 	for _, answer := range current.Answers {
 		shown = append(shown, answer.Block)
-		if member, isKnown := s.Replica.Roster().Member(answer.Block.Creator); isKnown && member.Revocation != nil {
+	}
+	for _, vote := range current.Tally.Votes {
+		shown = append(shown, vote.Stamp)
+	}
+	for _, id := range shown[start:] {
+		if member, isKnown := s.Replica.Roster().Member(id.Creator); isKnown && member.Revocation != nil {
 			if isHeld, _ := s.view.Contains(*member.Revocation); isHeld {
 				shown = append(shown, *member.Revocation)
 			}
@@ -214,12 +220,12 @@ func (s *backend) appendShown(shown []block.ID, current *decisions.Decision) []b
 	return shown
 }
 
-// getProposalScope returns the members that can give a verdict on proposal.
+// getProposalScope returns the members that can give a verdict or a vote on proposal.
 func getProposalScope(proposal *decision.Proposal) scope {
 	if proposal.Rule == nil {
 		return graphScope
 	}
-	return newScope(append([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties...)...)
+	return newScope(slices.Concat([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties, proposal.Rule.Notaries)...)
 }
 
 // classifyMembers names the members that have no verdict that counts, and those that are against the proposal.
@@ -233,7 +239,8 @@ func (s *decisionService) classifyMembers(
 		// A dishonest proposer can sign a commit at any time, so only the state tells whether it holds.
 		isCommit := answer != nil && answer.Verdict == block.VerdictCommit
 		switch {
-		case answer == nil, isCommit && current.State == decision.Pending:
+		case current.HasNotaries() && current.State == decision.Committed && member == current.ID.Creator:
+		case answer == nil, isCommit && (current.State == decision.Pending || current.AwaitsVotes()):
 			pending = append(pending, names[i])
 		case isCommit && current.State != decision.Committed, !isCommit && answer.Verdict != block.VerdictApprove:
 			refusing = append(refusing, names[i])
@@ -249,7 +256,8 @@ func (s *decisionService) classifyMembers(
 
 // listRefusing returns the members because of which the decision cannot take effect, whoever else approves it.
 func listRefusing(current *decisions.Decision) (members []block.MemberID) {
-	if slices.Contains([]decision.State{decision.Pending, decision.Approved, decision.Committed}, current.State) {
+	if slices.Contains([]decision.State{decision.Pending, decision.Approved, decision.Committed}, current.State) ||
+		current.State == decision.Disputed && current.AwaitsVotes() {
 		return nil
 	}
 	for _, answer := range current.Answers {

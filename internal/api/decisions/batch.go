@@ -41,6 +41,8 @@ type batch struct {
 	reevaluated []block.MemberID
 	// isReevaluating is set while rows of such a member are left, also from earlier batches.
 	isReevaluating bool
+	// due has the sequences of the rows on which new stamps can have voted.
+	due []uint64
 	// tagChanges are applied to the matcher once the transaction has succeeded.
 	tagChanges []tagChange
 }
@@ -51,7 +53,7 @@ type tagChange struct {
 }
 
 func (b *batch) isEmpty() bool {
-	return len(b.added)+len(b.erased)+len(b.lost)+len(b.erasedLost)+len(b.reevaluated) == 0 &&
+	return len(b.added)+len(b.erased)+len(b.lost)+len(b.erasedLost)+len(b.reevaluated)+len(b.due) == 0 &&
 		b.adoptedErasure == 0 && !b.isReevaluating
 }
 
@@ -201,8 +203,12 @@ func (b *batch) insertAdded(ctx context.Context, stored tables) error {
 	return b.updateRows(ctx, stored, lookups)
 }
 
+// applyMatches also updates the due rows.
 func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match) error {
 	sources := map[uint64][]block.ID{}
+	for _, sequence := range b.due {
+		sources[sequence] = nil
+	}
 	for _, m := range matches {
 		sources[m.recordSequence] = append(sources[m.recordSequence], block.ID{Creator: m.member, Sequence: m.sequence})
 	}
@@ -254,7 +260,7 @@ func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup)
 		}
 		err := b.finder.runLookups(ctx, part)
 		for i := 0; i < len(part) && err == nil; i++ {
-			if err = b.storeRow(stored, part[i]); i%rowsPerYield == 0 {
+			if err = b.storeRow(ctx, stored, part[i]); i%rowsPerYield == 0 {
 				yield.ToPoller()
 			}
 		}
@@ -265,8 +271,11 @@ func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup)
 	return nil
 }
 
-func (b *batch) storeRow(stored tables, completed lookup) error {
+func (b *batch) storeRow(ctx context.Context, stored tables, completed lookup) error {
 	updated, sequence := completed.row, completed.row.record.Sequence
+	if err := b.completeVotes(ctx, updated, b.position, completed.members); err != nil {
+		return err
+	}
 	var included []foundAnswer
 	for _, answer := range updated.answers {
 		switch isIncluded, err := b.includeBlock(answer.Block); {
@@ -278,11 +287,12 @@ func (b *batch) storeRow(stored tables, completed lookup) error {
 			b.matcher.addMatches(match{sequence, answer.Block.Creator, answer.Block.Sequence})
 		}
 	}
-	current, err := b.decide(updated.proposal, included, b.position)
+	updated.answers = included
+	current, err := b.decide(updated, b.position)
 	if err != nil {
 		return err
 	}
-	updated.answers, updated.state, updated.isClosed = included, current.State, current.Closing != nil
+	updated.state, updated.isClosed = current.State, current.Closing != nil
 	members := b.listMembers(updated.proposal)
 	b.whole.recordChange(members)
 	members = slices.DeleteFunc(members, func(member block.MemberID) bool {

@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"context"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -23,6 +24,8 @@ const (
 	Erased
 	// Lost means that a restore has lost an own record of a decision, which may have been erased before.
 	Lost
+	// Voted means that the votes of notaries have changed the state.
+	Voted
 )
 
 // Change is one event in the life of a decision.
@@ -40,7 +43,7 @@ type Change struct {
 }
 
 // listChanges returns the changes that a row has between the positions of c.
-func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err error) {
+func (s *Service) listChanges(ctx context.Context, visited *row, c *cursor) (changes []Change, err error) {
 	if visited.proposal == nil {
 		return s.listErasures(visited, c), nil
 	}
@@ -57,11 +60,11 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 		from, mayRepeat = nil, true
 	}
 	if from != nil {
-		if previous, err = s.decide(visited.proposal, visited.answers, from); err != nil {
+		if previous, err = s.decideForStream(ctx, visited, from); err != nil {
 			return nil, err
 		}
 	}
-	current, err := s.decide(visited.proposal, visited.answers, c.to)
+	current, err := s.decideForStream(ctx, visited, c.to)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,21 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 	return changes, nil
 }
 
+// decideForStream is decide at any position that the tracker has passed. The stored votes of an open decision are all that
+// it has, unless a notary's standing has differed.
+func (s *Service) decideForStream(ctx context.Context, visited *row, position *Position) (*Decision, error) {
+	isIrregular := func(notary block.MemberID) bool {
+		return visited.mayLackVotes || s.view.HasForks(notary) || position.standing.isBarred(notary) ||
+			s.getStanding().isBarred(notary)
+	}
+	if visited.isFinal() || slices.ContainsFunc(visited.proposal.GetNotaries(), isIrregular) {
+		if err := s.completeVotes(ctx, visited, position, nil); err != nil {
+			return nil, err
+		}
+	}
+	return s.decide(visited, position)
+}
+
 // listErasures is listChanges for the row of an erasure, which the stream cannot name while its record is lost.
 func (s *Service) listErasures(visited *row, c *cursor) (changes []Change) {
 	sequence := visited.record.Sequence
@@ -91,7 +109,8 @@ func (s *Service) listErasures(visited *row, c *cursor) (changes []Change) {
 	return changes
 }
 
-// compareDecisions returns the changes that lead from previous to current, with the proposer's verdict last.
+// compareDecisions returns the changes that lead from previous to current, with the proposer's verdict and
+// the notaries' votes last.
 // previous is zero for a decision that is new.
 func compareDecisions(previous, current *Decision, recordID block.ID, barred standing) []Change {
 	var answers, closings []Answer
@@ -107,14 +126,14 @@ func compareDecisions(previous, current *Decision, recordID block.ID, barred sta
 		}
 	}
 	changes := make([]Change, 0, 1+len(answers)+len(closings))
-	state, isFinal := previous.State, previous.IsFinal()
+	state, isFinal, tally := previous.State, previous.IsFinal(), previous.Tally
 	addChange := func(kind ChangeKind, answer *Answer) {
-		after := newDecision(current.Proposal, known, barred)
+		after := newDecision(current.Proposal, known, tally, barred)
 		// Nodes do not await the verdicts on a final decision, so only a change of state is the same on all.
 		if isFinal {
 			kind, answer = Reevaluated, nil
 		}
-		if after.Record = recordID; kind != Reevaluated || after.State != state {
+		if after.Record = recordID; kind == Added || kind == Answered || after.State != state {
 			changes = append(changes, Change{Kind: kind, Decision: *after, PreviousState: state, Answer: answer})
 		}
 		state, isFinal = after.State, after.IsFinal()
@@ -131,6 +150,9 @@ func compareDecisions(previous, current *Decision, recordID block.ID, barred sta
 	// Conflicting closings make one change, so that no reader acts on a commit that is known to be disputed.
 	if known = append(known, closings...); len(closings) > 0 {
 		addChange(Answered, &closings[0])
+	}
+	if tally = current.Tally; current.HasNotaries() {
+		addChange(Voted, nil)
 	}
 	return changes
 }

@@ -1,8 +1,10 @@
 package decisions
 
 import (
+	"bytes"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -15,15 +17,24 @@ type counterparties map[block.MemberID]struct{}
 
 func (t tables) listCounterparties() counterparties {
 	listed := counterparties{}
+	for _, member := range slices.Concat(t.listing.listMembers(), t.notarized.listMembers()) {
+		listed[member] = struct{}{}
+	}
+	return listed
+}
+
+// listMembers returns the members, other than anyMember, with which the table's keys start.
+func (t table) listMembers() (members []block.MemberID) {
+	afterSuffixes := bytes.Repeat([]byte{math.MaxUint8}, 2*integerBytes)
 	for member, isFound := anyMember, true; isFound; {
 		isFound = false
-		for key := range t.listing.scanEntries(nil, getListingPrefix(member, math.MaxUint8), false) {
+		for key := range t.scanEntries(nil, slices.Concat(member[:], afterSuffixes), false) {
 			member, isFound = block.MemberID(key), true
-			listed[member] = struct{}{}
+			members = append(members, member)
 			break
 		}
 	}
-	return listed
+	return members
 }
 
 // isFollowed reports whether the tracker's position, which has barred, holds the head of member.

@@ -152,7 +152,9 @@ func (c *erasureCheck) checkNextPage(ctx context.Context, remaining *selection) 
 			switch {
 			case proposal == nil:
 			case proposal.ID.Creator == c.self:
-				err = c.checkClosed(ctx, proposal, kept.ID)
+				if err = c.checkClosed(ctx, proposal, kept.ID); err == nil && proposal.HasNotaries() && !c.Abandons {
+					err = c.checkVoted(ctx, proposal, kept.ID)
+				}
 			case !c.Abandons:
 				err = c.checkOutcomeKnown(ctx, proposal, kept.ID)
 			}
@@ -224,8 +226,10 @@ func (c *erasureCheck) checkClosed(ctx context.Context, proposal *decision.Propo
 		current, err = c.evaluateAt(ctx, proposal, &Position{standing: c.getStanding()})
 		return err
 	}
-	if err := c.searchAnswers(ctx, evaluate); err != nil || current != nil && current.Closing != nil {
+	if err := c.searchAnswers(ctx, evaluate); err != nil {
 		return err
+	} else if current != nil && (current.Closing != nil || current.IsFinal()) {
+		return nil
 	}
 	if closing, err := c.findOwnVerdict(ctx, proposal); closing != nil || err != nil {
 		return err
@@ -239,13 +243,36 @@ func (c *erasureCheck) checkClosed(ctx context.Context, proposal *decision.Propo
 			return err
 		}
 	} else if current == nil { // The parties await the closing whatever they have answered, so Abandons ignores no failure.
-		if err := evaluate(ctx); err != nil || current.Closing != nil {
+		if err := evaluate(ctx); err != nil || current.Closing != nil || current.IsFinal() {
 			return err
 		}
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and would stay so at the other parties; commit or cancel it before erasing block %s",
 		proposal.ID, current.State, keptIn)
+}
+
+// checkVoted refuses the erasure of an own proposal whose commit may still fail or take effect.
+func (c *erasureCheck) checkVoted(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
+	current, err := c.Evaluate(ctx, proposal)
+	if err != nil || current.IsFinal() {
+		return err
+	}
+	closing, err := c.findOwnVerdict(ctx, proposal)
+	verdict := current.GetVerdict(c.self)
+	if closing != nil {
+		verdict, _ = proposal.FindVerdict(&block.Header{Creator: c.self, Tags: closing.Tags})
+	}
+	if err != nil || verdict != block.VerdictCommit {
+		return err
+	}
+	if err := c.awaitVerdictsOnce(ctx); err != nil {
+		return err
+	}
+	if current, err = c.Evaluate(ctx, proposal); err != nil || current.IsFinal() {
+		return err
+	}
+	return newUnknownOutcomeError(current, keptIn)
 }
 
 // evaluateAllAnswers evaluates proposal, and again after AwaitVerdicts if it has no answer.
@@ -264,7 +291,9 @@ func (c *erasureCheck) evaluateAllAnswers(ctx context.Context, proposal *decisio
 func (c *erasureCheck) checkOutcomeKnown(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
 	evaluate := func() (current *Decision, isOpen bool, err error) {
 		current, err = c.EvaluateMembers(ctx, proposal, nil)
-		return current, err == nil && (current.State == decision.Pending || current.State == decision.Approved), err
+		// The votes of notaries can still commit a disputed decision.
+		return current, err == nil && (current.State == decision.Pending || current.State == decision.Approved ||
+			current.State == decision.Disputed && current.AwaitsVotes()), err
 	}
 	current, isOpen, err := evaluate()
 	if !isOpen {
@@ -288,8 +317,12 @@ func (c *erasureCheck) checkOutcomeKnown(ctx context.Context, proposal *decision
 	if current, isOpen, err = evaluate(); !isOpen {
 		return err
 	}
+	return newUnknownOutcomeError(current, keptIn)
+}
+
+func newUnknownOutcomeError(current *Decision, keptIn block.ID) error {
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and only block %s lets this member read its outcome; "+
 			"erase it once the proposal is closed, or give up the outcome with abandon (lace erase --abandon)",
-		proposal.ID, current.State, keptIn)
+		current.ID, current.State, keptIn)
 }

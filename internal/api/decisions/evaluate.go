@@ -17,6 +17,8 @@ type Decision struct {
 	decision.Outcome
 	// Answers is sorted by block ID.
 	Answers []Answer
+	// Tally can lack votes once it has a majority.
+	Tally decision.Tally
 	// Record is the own block that keeps the terms. It is zero if that was not looked up, or there is none.
 	Record block.ID
 	// Kind is that of Record, or nil if it was not looked up.
@@ -38,13 +40,23 @@ func (d *Decision) FindAnswer(member block.MemberID) *Answer {
 
 // IsOverdue reports whether the decision is not closed, and has a deadline before now.
 func (d *Decision) IsOverdue(now time.Time) bool {
-	return d.Closing == nil && d.Rule != nil && !d.Rule.Deadline.IsZero() && now.After(d.Rule.Deadline)
+	return d.Closing == nil && !d.IsFinal() && d.Rule != nil && !d.Rule.Deadline.IsZero() && now.After(d.Rule.Deadline)
 }
 
-// ListAwaited returns the parties that have not answered a decision that is not closed.
+// AwaitsVotes reports whether the decision is not final, and notaries in good standing can still make it so.
+func (d *Decision) AwaitsVotes() bool {
+	count := len(d.GetNotaries())
+	return !d.IsFinal() && d.Tally.BarredCount <= count/2 && len(d.Tally.Votes)+d.Tally.BarredCount < count
+}
+
+// ListAwaited returns the parties that have not answered a decision that is not closed, and then the notaries whose
+// votes it awaits.
 func (d *Decision) ListAwaited() []block.MemberID {
-	if d.Closing != nil || d.Rule == nil {
+	if d.IsFinal() || d.Rule == nil {
 		return nil
+	}
+	if d.Closing != nil {
+		return slices.DeleteFunc(slices.Clone(d.Rule.Notaries), d.Tally.HasVoted)
 	}
 	return slices.DeleteFunc(slices.Clone(d.Rule.Parties), func(party block.MemberID) bool {
 		return slices.ContainsFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == party })
@@ -100,8 +112,13 @@ func (s *Service) nameOwnApprovals(ctx context.Context, evaluated ...*Decision) 
 	})
 }
 
-// listMembers returns the members whose verdicts are followed.
-func (s *Service) listMembers(proposal *decision.Proposal, others ...block.MemberID) []block.MemberID {
+// listMembers returns the members whose blocks can change the decision.
+func (s *Service) listMembers(proposal *decision.Proposal) []block.MemberID {
+	return append(s.listParticipants(proposal), proposal.GetNotaries()...)
+}
+
+// listParticipants returns the members whose verdicts are followed.
+func (s *Service) listParticipants(proposal *decision.Proposal, others ...block.MemberID) []block.MemberID {
 	if proposal.Rule != nil {
 		return append([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties...)
 	}
@@ -116,19 +133,23 @@ func (s *Service) evaluateAt(
 	position *Position,
 	others ...block.MemberID,
 ) (*Decision, error) {
-	found, err := s.finder.find(ctx, proposal, s.listMembers(proposal, others...))
+	if proposal.HasNotaries() {
+		return s.evaluateNotarized(ctx, proposal, position.standing)
+	}
+	found, err := s.finder.find(ctx, proposal, s.listParticipants(proposal, others...))
 	if err != nil {
 		return nil, err
 	}
-	return s.decide(proposal, found, position)
+	return s.decide(&row{proposal: proposal, answers: found}, position)
 }
 
-// decide returns the decision by those of the found answers that position includes.
-func (s *Service) decide(
-	proposal *decision.Proposal,
-	found []foundAnswer,
-	position *Position,
-) (_ *Decision, err error) {
+// decide returns the decision by those of the answers and votes of r that position includes.
+func (s *Service) decide(r *row, position *Position) (*Decision, error) {
+	proposal, found := r.proposal, r.answers
+	tally, err := s.countVotes(proposal, r.votes, position)
+	if err != nil {
+		return nil, err
+	}
 	answers := make([]Answer, 0, len(found))
 	var named []block.ID
 	for i := range found {
@@ -146,18 +167,23 @@ func (s *Service) decide(
 			named = append(named, found[i].references...)
 		}
 	}
-	result := newDecision(proposal, answers, position.standing)
+	result := newDecision(proposal, answers, tally, position.standing)
 	result.nameApprovals(named)
 	return result, nil
 }
 
-func newDecision(proposal *decision.Proposal, answers []Answer, barred standing) *Decision {
+func newDecision(proposal *decision.Proposal, answers []Answer, tally decision.Tally, barred standing) *Decision {
 	verdicts := make([]decision.Answer, len(answers))
 	for i := range answers {
 		verdicts[i] = answers[i].Answer
 	}
-	outcome := proposal.Evaluate(verdicts, barred.isBarred(proposal.ID.Creator))
-	return &Decision{Proposal: proposal, Outcome: outcome, Answers: answers}
+	result := &Decision{Proposal: proposal, Answers: answers, Tally: tally}
+	if proposal.HasNotaries() {
+		result.Outcome = proposal.EvaluateVotes(verdicts, tally)
+	} else {
+		result.Outcome = proposal.Evaluate(verdicts, barred.isBarred(proposal.ID.Creator))
+	}
+	return result
 }
 
 func (d *Decision) nameApprovals(named []block.ID) {

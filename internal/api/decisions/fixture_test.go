@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/graph/stamps"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testgraph"
@@ -228,7 +229,8 @@ func (n *node) start() {
 	})
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
-		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
+		Index: n.index, Matcher: matcher, Stamps: stamps.NewFinder(n.store.Durable(), n.index),
+		FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
 		Space: &n.budget, FetchState: n.fetchState, GetHistory: n.own.history.Load,
 		IsUpgradeFinalized: func() bool { return !n.isUpgrading.Load() },
 		AreBlocksLost:      func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },

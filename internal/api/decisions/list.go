@@ -93,7 +93,13 @@ func (s *Service) List(
 	all := &Position{standing: saved.position.standing}
 	evaluated := make([]*Decision, len(rows))
 	for i, listed := range rows {
-		if evaluated[i], err = s.decide(listed.proposal, listed.answers, all); err != nil {
+		if listed.mayLackVotes {
+			err = s.completeVotes(ctx, listed, saved.position, nil)
+		}
+		if err == nil {
+			evaluated[i], err = s.decide(listed, all)
+		}
+		if err != nil {
 			return 0, false, err
 		}
 		evaluated[i].Record, evaluated[i].Kind = listed.record, listed.kind
@@ -125,7 +131,7 @@ func (s *Service) refreshRows(
 	barred := position.standing
 	var lookups []lookup
 	for _, listed := range rows {
-		if listed.isFinal() || len(pending) > 0 && listed.proposal != nil {
+		if listed.mayLackVotes = len(pending) > 0; listed.isFinal() || len(pending) > 0 && listed.proposal != nil {
 			members := slices.DeleteFunc(s.listMembers(listed.proposal), func(member block.MemberID) bool {
 				return !pending.isOutdated(member, listed.record.Sequence) &&
 					(listed.awaits(member, barred) || listed.hasAnswer(member) && !barred.isBarred(member))

@@ -31,13 +31,13 @@ func (s *Service) Propose(
 	rule *decision.Rule,
 	names PartyNames,
 ) sequencer.AppendResult {
-	if names.Ambiguity != nil {
+	if refusal := cmp.Or(names.Ambiguity, s.checkProposable(ctx, rule)); refusal != nil {
 		if request.IdempotencyKey == "" {
-			return sequencer.AppendResult{Err: names.Ambiguity}
+			return sequencer.AppendResult{Err: refusal}
 		}
 		filter := sequencer.RecordFilter{IdempotencyKey: request.IdempotencyKey, AllowedKinds: request.AllowedKinds}
 		if original, err := s.chain.readFirst(ctx, filter); original == nil {
-			return sequencer.AppendResult{Err: cmp.Or(err, names.Ambiguity)}
+			return sequencer.AppendResult{Err: cmp.Or(err, refusal)}
 		}
 	}
 	terms := request.Terms
@@ -108,6 +108,9 @@ func (s *Service) importUnder(
 ) (result sequencer.AppendResult, isErased bool) {
 	id := disclosure.Block
 	proposal, err := decision.OpenProposal(disclosure)
+	if err == nil {
+		err = s.checkNotariesSupported(proposal.Rule)
+	}
 	if err != nil {
 		return sequencer.AppendResult{Err: err}, false
 	}

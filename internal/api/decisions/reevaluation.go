@@ -35,7 +35,8 @@ func (r reevaluations) isOutdated(member block.MemberID, sequence uint64) bool {
 	return isPending && sequence >= nextSequence
 }
 
-// unsettledStates are those that a sanction can change. Any other becomes disputed only by a closing on a fork.
+// unsettledStates are those that a sanction can change. Any other becomes disputed only by a closing on a fork, or by
+// the sanction of a notary, which is rare enough to visit all rows.
 var unsettledStates = []decision.State{decision.Pending, decision.Approved, decision.Rejected, decision.Disputed}
 
 // continueReevaluation updates the next page of the decisions that the standing of a member, or a block on one of its
@@ -46,15 +47,17 @@ func (b *batch) continueReevaluation(ctx context.Context, stored tables) error {
 	}
 	freeRows := reevaluationPageRows
 	for member, nextSequence := range stored.getReevaluations() {
-		sequences := stored.listSequences(
-			&ListRequest{Parties: []block.MemberID{member}, StartSequence: nextSequence},
-			freeRows,
-		)
+		request := ListRequest{Parties: []block.MemberID{member}, StartSequence: nextSequence}
+		if stored.isNotary(member) {
+			request.Parties = nil
+		}
+		sequences := stored.listSequences(&request, freeRows)
 		rows, err := stored.getRows(sequences)
 		var lookups []lookup
 		for _, listed := range rows {
 			// The member is barred now, or was before.
-			if listed.awaits(member, standing{member: {}}) {
+			if slices.Contains(listed.proposal.GetNotaries(), member) ||
+				slices.Contains(b.listParticipants(listed.proposal), member) && listed.awaits(member, standing{member: {}}) {
 				lookups = append(lookups, newLookup(listed, member))
 			}
 		}
@@ -88,6 +91,9 @@ func (s *Service) listCandidates(stored tables, request *ListRequest, limit int)
 		if request.selectsState(decision.Disputed) && s.view.HasForks(member) {
 			outdated.States = nil
 		}
+		if stored.isNotary(member) {
+			outdated.Parties, outdated.States = request.Parties, nil
+		}
 		if !request.IsNewestFirst {
 			outdated.StartSequence = max(request.StartSequence, nextSequence)
 		}
@@ -111,6 +117,9 @@ func (s *Service) listSanctioned(stored tables, from, to *Position) (requests []
 		request := ListRequest{Parties: []block.MemberID{member}, States: unsettledStates}
 		if s.view.HasForks(member) {
 			request.States = nil
+		}
+		if stored.isNotary(member) {
+			request = ListRequest{}
 		}
 		requests = append(requests, request)
 	}

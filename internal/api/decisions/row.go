@@ -27,12 +27,21 @@ type row struct {
 	isKeptAgain bool
 	// answers is sorted by block ID.
 	answers []foundAnswer
+	// votes has at most one for each branch of a notary.
+	votes []decision.Vote
+	// mayLackVotes is set in a row that was read during a reevaluation. It is not stored.
+	mayLackVotes bool
 	// state and isClosed are as of the store's position.
 	state    decision.State
 	isClosed bool
 }
 
-func (r *row) isFinal() bool { return r.isClosed && r.state != decision.Pending }
+func (r *row) isFinal() bool {
+	if r.proposal != nil && r.proposal.HasNotaries() {
+		return r.state.IsConclusive()
+	}
+	return r.isClosed && r.state != decision.Pending
+}
 
 func (r *row) hasAnswer(member block.MemberID) bool {
 	return slices.ContainsFunc(r.answers, func(a foundAnswer) bool { return a.Block.Creator == member })
@@ -48,7 +57,7 @@ func (r *row) awaits(member block.MemberID, barred standing) bool {
 
 // getDeadline returns the Unix microseconds after which the decision is overdue.
 func (r *row) getDeadline() int64 {
-	if r.isClosed || r.proposal.Rule == nil || r.proposal.Rule.Deadline.IsZero() {
+	if r.isClosed || r.isFinal() || r.proposal.Rule == nil || r.proposal.Rule.Deadline.IsZero() {
 		return math.MaxInt64
 	}
 	return r.proposal.Rule.Deadline.UnixMicro()
@@ -82,6 +91,9 @@ func (r *row) encode() []byte {
 		data = append(answer.Block.AppendEncoding(data), byte(answer.Verdict))
 		data = appendIDs(binary.BigEndian.AppendUint64(data, uint64(answer.ExposedAt.UnixMicro())), answer.references)
 	}
+	for _, vote := range r.votes {
+		data = append(vote.Stamp.AppendEncoding(data), byte(vote.State))
+	}
 	return data
 }
 
@@ -105,6 +117,11 @@ func decodeRow(data []byte) (*row, error) {
 			answer := &r.answers[i]
 			answer.Block, answer.Verdict = readID(&reader), block.Verdict(reader.ReadUint8("verdict"))
 			answer.ExposedAt, answer.references = time.UnixMicro(int64(reader.ReadUint64("time"))), readIDs(&reader)
+		}
+		for r.proposal.HasNotaries() && reader.Err() == nil && len(reader.Rest()) > 0 {
+			stamp := readID(&reader)
+			state := reader.ReadUvarint("vote", uint64(decision.Committed), uint64(decision.Expired))
+			r.votes = append(r.votes, decision.Vote{Stamp: stamp, State: decision.State(state)})
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/graph/stamps"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -44,6 +45,7 @@ type Options struct {
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
+	Stamps  *stamps.Finder
 	FS      vfs.FS
 	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
@@ -63,6 +65,7 @@ type Service struct {
 	replica  Replica
 	chain    ownChain
 	finder   *finder
+	stamps   *stamps.Finder
 	tracker  *tracker
 	database *database
 	space    *diskspace.Budget
@@ -86,6 +89,7 @@ func Start(options Options) *Service {
 		view:     view,
 		replica:  options.Replica,
 		space:    options.Space,
+		stamps:   options.Stamps,
 		database: &database{fs: options.FS, directory: options.Directory},
 		chain:    ownChain{options.Sequencer, options.OnSubmit, new(atomic.Bool)},
 		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},

@@ -258,7 +258,7 @@ func (w *Stream) deliverRow(ctx context.Context, visited *row, deliver func(*Cha
 	if w.moveTo(visited.record.Sequence); visited.proposal != nil {
 		w.sent.recordVisit(visited.proposal.ID, w.service.listMembers(visited.proposal))
 	}
-	changes, err := w.service.listChanges(visited, &w.cursor)
+	changes, err := w.service.listChanges(ctx, visited, &w.cursor)
 	if err != nil {
 		return false, err
 	}

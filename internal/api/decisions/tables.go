@@ -36,6 +36,8 @@ type tables struct {
 	notices, noticed table
 	// lost maps sequence to the ID of a record that a restore has lost, until it has a notice.
 	lost table
+	// notarized has the keys notary | minute | sequence of due_votes.go.
+	notarized table
 }
 
 var anyMember block.MemberID
@@ -68,7 +70,7 @@ func openTables(tx *pagetree.Transaction) tables {
 	return tables{
 		rows: table{tx, 0}, listing: table{tx, 1}, proposals: table{tx, 2}, changes: table{tx, 3},
 		awaited: table{tx, 4}, checkpoints: table{tx, 5}, erasures: table{tx, 6}, reevaluated: table{tx, 7},
-		notices: table{tx, 8}, noticed: table{tx, 9}, lost: table{tx, 10},
+		notices: table{tx, 8}, noticed: table{tx, 9}, lost: table{tx, 10}, notarized: table{tx, 11},
 	}
 }
 
@@ -130,7 +132,7 @@ func (t tables) listIndexEntries(r *row, revision uint64) []indexEntry {
 		return nil
 	}
 	sequence, id := r.record.Sequence, r.proposal.ID
-	entries := []indexEntry{{t.changes, encodeIntegers(nil, revision, sequence), nil}}
+	entries := append(t.listNotaryEntries(r), indexEntry{t.changes, encodeIntegers(nil, revision, sequence), nil})
 	if id != r.record {
 		entries = append(entries, indexEntry{t.proposals, encodeIntegers(id.Creator[:], id.Sequence, sequence), nil})
 	}
@@ -227,9 +229,8 @@ func (t tables) listSequences(request *ListRequest, limit int) (sequences []uint
 	if len(parties) == 0 {
 		parties = []block.MemberID{anyMember}
 	}
-	for state := decision.Pending; state <= decision.Disputed; state++ {
-		isAlwaysClosed := state >= decision.Committed && state <= decision.Superseded
-		if !request.selectsState(state) || isAlwaysClosed && !request.OverdueAt.IsZero() {
+	for state := decision.Pending; state <= decision.Expired; state++ {
+		if !request.selectsState(state) || state.IsConclusive() && !request.OverdueAt.IsZero() {
 			continue
 		}
 		for _, party := range parties {

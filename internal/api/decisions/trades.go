@@ -117,7 +117,7 @@ func (s *Service) EvaluateBinding(ctx context.Context, binding *TradeBinding) (c
 		}
 	}
 	answers := append(slices.Clip(shown.Answers), Answer{Answer: own})
-	return newDecision(proposal, answers, s.getStanding()), shown, nil
+	return newDecision(proposal, answers, shown.Tally, s.getStanding()), shown, nil
 }
 
 // GetVerdict returns the first verdict of member, whether or not it counts, or 0.
@@ -131,9 +131,12 @@ func (d *Decision) GetVerdict(member block.MemberID) block.Verdict {
 }
 
 // ReleasesTrade reports whether the decision has failed for good at member, which may then take part in another. An own
-// proposal that the counterparty has rejected must be cancelled first.
+// proposal that the counterparty has rejected must be cancelled first. An own cancellation needs no vote, since no commit
+// follows it.
 func (d *Decision) ReleasesTrade(member block.MemberID) bool {
-	return d.State == decision.Cancelled || d.GetVerdict(member) == block.VerdictReject
+	own := d.GetVerdict(member)
+	return d.State == decision.Cancelled || d.State == decision.Expired || own == block.VerdictReject ||
+		own == block.VerdictCancel && d.HasNotaries()
 }
 
 // IdentifyTrade reports false unless proposal is that of a trade of this member.
@@ -198,7 +201,7 @@ func checkTradeKey(key string, holder *record, proposal *decision.Proposal) erro
 			holder.ID, proposal.Trade.Reference)
 	case kept.Block != proposal.ID:
 		return connect.Errorf(connect.CodeFailedPrecondition,
-			"trade %s already has the decision %s, which must be cancelled before this member takes part in %s",
+			"trade %s already has the decision %s, which must be cancelled or expire before this member takes part in %s",
 			proposal.Trade.Reference, kept.Block, proposal.ID)
 	default:
 		return nil

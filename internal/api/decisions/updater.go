@@ -132,6 +132,9 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 		!u.space.TrySpend(diskspace.Indexes, byteCount) {
 		u.refusedBytes, err = byteCount, diskspace.ErrExhausted
 	}
+	if err == nil {
+		err = next.findDue(ctx, u.current.position)
+	}
 	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
 		err = next.commit(ctx, matches)
 		u.savedAt, u.eraser.needsScrub = time.Now(), u.eraser.needsScrub || len(next.erased) > 0

@@ -77,7 +77,7 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 	}
 	call.current = current
 	ownIndex := slices.IndexFunc(current.Answers, func(a Answer) bool { return a.Block.Creator == s.self })
-	refusal := call.checkNewVerdict(current)
+	refusal := call.checkNewVerdict(ctx, current)
 	if ownIndex < 0 && refusal == nil {
 		return call.appendVerdict(ctx)
 	}
@@ -120,11 +120,11 @@ func (c *verdictCall) validate() error {
 	if !c.proposal.MayAnswer(c.self) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "this member is not a party of proposal %s", id)
 	}
-	return nil
+	return c.checkNotariesSupported(c.proposal.Rule)
 }
 
 // checkNewVerdict applies the rules from which a retry is exempt.
-func (c *verdictCall) checkNewVerdict(current *Decision) error {
+func (c *verdictCall) checkNewVerdict(ctx context.Context, current *Decision) error {
 	if c.PartyNames.Ambiguity != nil {
 		return c.PartyNames.Ambiguity
 	}
@@ -139,6 +139,14 @@ func (c *verdictCall) checkNewVerdict(current *Decision) error {
 			message += "; " + importHint
 		}
 		return connect.NewError(connect.CodeFailedPrecondition, message)
+	}
+	switch {
+	case c.Verdict == block.VerdictSupersede:
+		return c.checkProposable(ctx, c.Rule)
+	case c.Verdict != block.VerdictCancel && current.IsFinal():
+		return connect.Errorf(connect.CodeFailedPrecondition, "proposal %s is %s", id, current.State)
+	case c.Verdict == block.VerdictApprove:
+		return c.CheckNotariesActive(ctx, rule)
 	}
 	if c.Verdict != block.VerdictCommit || rule == nil || current.State == decision.Approved {
 		return nil

@@ -109,7 +109,13 @@ func (s *Service) evaluateState(ctx context.Context, entry *Entry) (result OpenE
 		result.State = Unmatched
 		return result, err
 	}
-	own := &inbox.Trade{TradeLabel: *result.Trade, Terms: last.Proposal.Terms, Deadline: last.Proposal.Rule.Deadline}
+	rule := last.Proposal.Rule
+	own := &inbox.Trade{
+		TradeLabel: *result.Trade,
+		Terms:      last.Proposal.Terms,
+		Deadline:   rule.Deadline,
+		Notaries:   rule.Notaries,
+	}
 	switch result.Decision = current.ID; {
 	case current.ID.Creator != self || current.Closing != nil:
 		result.State = Duplicate

@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/graph/stamps"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -185,7 +186,8 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	})
 	decided := decisions.Start(decisions.Options{
 		Self: self, Store: f.store, Replica: &f.replica, Sequencer: callbackChain{f.own}, Index: index, Matcher: matcher,
-		FS: vfs.Default, Directory: directory + "/decisions", Logger: logger, GetHistory: func() uint64 { return 0 },
+		Stamps: stamps.NewFinder(f.store.Durable(), index),
+		FS:     vfs.Default, Directory: directory + "/decisions", Logger: logger, GetHistory: func() uint64 { return 0 },
 		IsUpgradeFinalized: func() bool { return true },
 	})
 	f.Service = Start(Options{

@@ -46,7 +46,7 @@ func (s *Service) Open(
 	if disclosure := key.Open(entry.ID, entry.commitment, &entry.tags, trade); disclosure != nil {
 		return disclosure, nil
 	}
-	difference := "other terms or another deadline"
+	difference := "other terms, deadline or notaries"
 	if label := key.ReadLabel(&entry.tags); label.Reference != inbox.HashReference(trade.Reference) {
 		difference = "another reference"
 	} else if label.Kind != inbox.HashKind(trade.Kind) {

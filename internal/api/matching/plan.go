@@ -39,6 +39,8 @@ const (
 	TradeRejected
 	TradeDisputed
 	TradeErased
+	TradeExpired
+	TradeVoting
 )
 
 // Step is the next record of a trade, if it needs one, and the state that follows.
@@ -78,6 +80,8 @@ type planner struct {
 	trade    *inbox.Trade
 	id       decisions.TradeID
 	bindings []decisions.TradeBinding
+	// isLate is set if no further decision of the trade can be committed.
+	isLate bool
 }
 
 // PlanStep returns what trade needs next, by the blocks that the node holds. The record's append fails if a concurrent
@@ -91,6 +95,11 @@ func (s *Service) PlanStep(ctx context.Context, counterparty block.MemberID, tra
 	}
 	id := decisions.TradeID{Counterparty: counterparty, Label: inbox.HashLabel(&trade.TradeLabel)}
 	p := &planner{Service: s, trade: trade, id: id}
+	// The bindings are read afterwards, and so include any that a concurrent call has made in time.
+	var err error
+	if p.isLate, err = s.options.Decisions.HasDeadlinePassed(ctx, trade.NewRule(counterparty)); err != nil {
+		return nil, err
+	}
 	if isHeld, err := p.planBound(ctx); isHeld || err != nil {
 		return &p.Step, err
 	}
@@ -111,15 +120,27 @@ func (p *planner) planBound(ctx context.Context) (isHeld bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if p.Shown = append(p.Shown, shown); current.ReleasesTrade(self) {
+	p.Shown = append(p.Shown, shown)
+	isEqual := bytes.Equal(last.Disclosure.Terms.Content, p.trade.EncodeEnvelope(current.Rule.Parties[0]))
+	isExpired := current.State == decision.Expired
+	switch {
+	case isExpired && current.ID.Creator == self && current.Closing == nil && !p.options.Replica.IsBarred(self):
+		// Without equal terms, the counterparty reads no deadline. A cancellation removes the proposal from its inbox.
+		p.Disclosure, p.IsKept, p.Verdict = last.Disclosure, true, block.VerdictCancel
+		return true, nil
+	case isExpired && isEqual:
+		p.State, p.Decision = TradeExpired, current.ID
+		return true, nil
+	case current.ReleasesTrade(self):
 		return false, nil
-	}
-	if !bytes.Equal(last.Disclosure.Terms.Content, p.trade.EncodeEnvelope(current.Rule.Parties[0])) {
+	case !isEqual:
 		return true, newOtherTermsError(p.trade, current.ID)
 	}
 	switch p.Decision = current.ID; {
 	case current.State == decision.Committed:
 		p.State = TradeCommitted
+	case current.AwaitsVotes() && (current.Closing != nil || current.State == decision.Disputed):
+		p.State = TradeVoting
 	case current.Closing != nil && current.State == decision.Pending && current.ID.Creator == self:
 		return true, connect.Errorf(
 			connect.CodeUnavailable,
@@ -132,6 +153,9 @@ func (p *planner) planBound(ctx context.Context) (isHeld bool, err error) {
 		p.State = TradeRejected
 	case current.State == decision.Approved && current.ID.Creator == self:
 		p.Disclosure, p.IsKept, p.Verdict, p.State = last.Disclosure, true, block.VerdictCommit, TradeCommitted
+		if current.HasNotaries() {
+			p.State = TradeVoting
+		}
 	case current.State == decision.Approved:
 		p.State = TradeApproved
 	case current.ID.Creator != self: // It was imported.
@@ -144,7 +168,7 @@ func (p *planner) planBound(ctx context.Context) (isHeld bool, err error) {
 
 func newOtherTermsError(trade *inbox.Trade, holder block.ID) error {
 	return connect.Errorf(connect.CodeAlreadyExists,
-		"trade %s has the decision %s, with other terms or another deadline; it gets another only once that is cancelled",
+		"trade %s has the decision %s, with other terms, deadline or notaries; it gets another only once that has failed",
 		trade.Reference, holder)
 }
 
@@ -281,6 +305,10 @@ func (p *planner) planUnbound(ctx context.Context) error {
 			return err
 		}
 	}
+	if p.isLate {
+		p.State, p.Mismatch = TradeExpired, block.ID{}
+		return nil
+	}
 	// The nodes differ in what they remember, so none may refuse a trade that another has started.
 	if len(p.bindings) == 0 {
 		if err := p.recent.admit(&p.trade.TradeLabel); err != nil {
@@ -288,14 +316,17 @@ func (p *planner) planUnbound(ctx context.Context) error {
 		}
 	}
 	if match == nil {
-		return p.planProposal()
+		return p.planProposal(ctx)
 	}
 	p.Disclosure, p.Verdict = match.open(p.trade), block.VerdictApprove
 	p.State, p.Decision, p.Mismatch = TradeApproved, match.ID, block.ID{}
 	return nil
 }
 
-func (p *planner) planProposal() error {
+func (p *planner) planProposal(ctx context.Context) error {
+	if err := p.options.Decisions.CheckNotariesActive(ctx, p.trade.NewRule(p.id.Counterparty)); err != nil {
+		return err
+	}
 	pairs := p.listOutgoing(p.id.Counterparty, 1)
 	if len(pairs) == 0 {
 		p.State = TradeUnaddressable

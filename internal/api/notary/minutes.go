@@ -26,7 +26,7 @@ const (
 
 var errGraphBehind = errors.New("the node's graph lacks own blocks")
 
-// minuteStamp is a stamp without references. Its first tag is its minute, and any others are missed ones in order.
+// minuteStamp is a stamp without references. Its first minute is the current one, and any others are missed ones in order.
 type minuteStamp struct {
 	sequence uint64
 	minute   block.Minute
@@ -35,7 +35,7 @@ type minuteStamp struct {
 }
 
 func newMinuteStamp(sequence uint64, tags []block.Tag) *minuteStamp {
-	minute, _ := block.ParseMinuteTag(&tags[0])
+	minute, _ := block.ParseMinuteTag(&tags[1])
 	passed, _ := block.ParseMinuteTag(&tags[len(tags)-1])
 	if passed+1 == minute {
 		passed = minute
@@ -53,8 +53,9 @@ type minuteLog struct {
 	awaitedSequence *uint64
 }
 
-// readGraph finds the last minuteStamp. Its cost follows the own blocks since then.
-func (l *minuteLog) readGraph(ctx context.Context) error {
+// readGraph finds the last minuteStamp, and passes on the references of the new stamps. The cost of its first call follows
+// the own blocks since that stamp.
+func (l *minuteLog) readGraph(ctx context.Context, onReferences func([]block.ID)) error {
 	if !l.options.Replica.IsRecovered() {
 		return errGraphBehind
 	}
@@ -73,15 +74,19 @@ func (l *minuteLog) readGraph(ctx context.Context) error {
 	if head < *l.awaitedSequence {
 		return errGraphBehind
 	}
+	isFirstRead := l.published == nil
 	err := l.options.Stamps.VisitBackward(ctx, l.options.Self, l.readSequence+1, head, func(stamp stamps.Stamp) bool {
-		if len(stamp.Header.ListReferences()) > 0 {
+		if references := stamp.Header.ListReferences(); len(references) > 0 {
+			onReferences(references)
 			return true
 		}
-		l.published = newMinuteStamp(stamp.ID.Sequence, stamp.Header.Tags)
+		if l.published == nil || l.published.sequence < stamp.ID.Sequence {
+			l.published = newMinuteStamp(stamp.ID.Sequence, stamp.Header.Tags)
+		}
 		if l.latest == nil || l.latest.sequence < stamp.ID.Sequence {
 			l.latest = l.published
 		}
-		return false
+		return !isFirstRead
 	})
 	if err == nil {
 		l.readSequence = head
@@ -102,11 +107,11 @@ func (l *minuteLog) appendIfDue(ctx context.Context, now time.Time) error {
 	if l.latest != nil && l.latest.minute == minute {
 		return nil
 	}
-	request := newRequest([]block.Tag{minute.ComputeTag()}, nil)
+	request := newRequest(minute, nil)
 	if l.latest == nil {
 		request.IdempotencyKey = firstStampKey
 	} else {
-		for missed := l.latest.passed + 1; missed < minute && len(request.Tags) <= maxMissedTagCount; missed++ {
+		for missed := l.latest.passed + 1; missed < min(minute, l.latest.passed+1+maxMissedTagCount); missed++ {
 			request.Tags = append(request.Tags, missed.ComputeTag())
 		}
 	}

@@ -18,9 +18,12 @@ const (
 	blocksPerTick, maxAdvanceTickCount = 128, 8
 	// retryTickCount ticks follow the failure of a stamp with one reference, for which the other stamps have waited.
 	retryTickCount = 10
+	// followerDelayTickCount is over twice the longest wait at a leader.
+	followerDelayTickCount = 15
 )
 
-// queuedMember is what this node has stamped of another member's chain. A new leader references each head once more.
+// queuedMember is what this node knows to be stamped of another member's chain. After a start, that omits quiet members,
+// whose heads it therefore references once more.
 type queuedMember struct {
 	// stamped is the last referenced sequence, and waitedTickCount is negative until a retry is due.
 	stamped         uint64
@@ -37,25 +40,34 @@ type recordQueue struct {
 	failedAt time.Time
 }
 
-// selectTips returns the most urgent of the blocks that no stamp covers, without their hashes.
-func (q *recordQueue) selectTips() []block.ID {
-	if q.members == nil {
-		q.members = map[block.MemberID]*queuedMember{}
+func (q *recordQueue) getMember(id block.MemberID) *queuedMember {
+	if q.members[id] == nil {
+		q.members[id] = new(queuedMember)
 	}
+	return q.members[id]
+}
+
+// recordStamped takes the references of a stamp by any of the three nodes.
+func (q *recordQueue) recordStamped(references []block.ID) {
+	for _, reference := range references {
+		if member := q.getMember(reference.Creator); reference.Sequence > member.stamped {
+			*member, q.failedAt = queuedMember{stamped: reference.Sequence}, time.Time{}
+		}
+	}
+}
+
+// selectTips returns the most urgent of the blocks that no stamp has covered for delayTickCount, without their hashes.
+func (q *recordQueue) selectTips(delayTickCount int) []block.ID {
 	tips := q.options.Replica.ListRecordTips()
 	stampCount := (len(tips)-1)/(roundTickCount*block.MaxPointers) + 1
 	hasPending := false
 	tips = slices.DeleteFunc(tips, func(tip block.ID) bool {
-		member := q.members[tip.Creator]
-		if member == nil {
-			member = new(queuedMember)
-			q.members[tip.Creator] = member
-		}
+		member := q.getMember(tip.Creator)
 		if tip.Sequence <= member.stamped {
 			return true
 		}
 		member.waitedTickCount, hasPending = member.waitedTickCount+1, true
-		return member.waitedTickCount <= 0
+		return member.waitedTickCount <= delayTickCount
 	})
 	if !hasPending {
 		q.failedAt = time.Time{}
@@ -86,27 +98,31 @@ func (q *recordQueue) groupReferences(tips []block.ID) (groups [][]block.ID, fir
 }
 
 // appendNext appends the stamps of one tick. It calls readClock once it holds the blocks that they date.
-func (q *recordQueue) appendNext(ctx context.Context, readClock func() (time.Time, block.Minute)) error {
-	groups, readErr := q.groupReferences(q.selectTips())
+func (q *recordQueue) appendNext(
+	ctx context.Context,
+	delayTickCount int,
+	readClock func() (time.Time, block.Minute),
+) error {
+	groups, readErr := q.groupReferences(q.selectTips(delayTickCount))
 	if len(groups) == 0 {
 		return readErr
 	}
 	now, minute := readClock()
 	requests := make([]sequencer.AppendRequest, len(groups))
 	for i, references := range groups {
-		requests[i] = newRequest([]block.Tag{minute.ComputeTag()}, references)
+		requests[i] = newRequest(minute, references)
 	}
 	q.failedAt = cmp.Or(q.failedAt, now)
 	results, err := q.options.Chain.AppendAll(ctx, requests)
 	for i := range results {
+		if results[i].Err == nil {
+			q.recordStamped(groups[i])
+			continue
+		}
 		for _, reference := range groups[i] {
-			member := q.members[reference.Creator]
-			switch {
-			case results[i].Err == nil:
-				*member, q.failedAt = queuedMember{stamped: reference.Sequence}, time.Time{}
-			case member.hasFailed:
+			if member := q.members[reference.Creator]; member.hasFailed {
 				member.waitedTickCount = -retryTickCount
-			default:
+			} else {
 				member.hasFailed = true
 			}
 		}

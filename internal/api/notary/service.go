@@ -57,7 +57,7 @@ type Options struct {
 	Logger             *slog.Logger
 }
 
-// Service runs on each node of a notary, and stamps at the leader. It is safe for concurrent use.
+// Service runs on each node of a notary, and normally stamps only at the leader. It is safe for concurrent use.
 type Service struct {
 	options Options
 	getTime func() time.Time
@@ -97,7 +97,7 @@ func Start(options Options) *Service {
 
 func newService(options Options, getTime func() time.Time) *Service {
 	s := &Service{options: options, getTime: getTime}
-	s.minutes.options, s.queue.options = &s.options, &s.options
+	s.minutes.options, s.queue.options, s.queue.members = &s.options, &s.options, map[block.MemberID]*queuedMember{}
 	s.health.Store(&health{dueAt: getTime()})
 	return s
 }
@@ -148,23 +148,30 @@ func (s *Service) appendStamps(ctx context.Context) error {
 	if !s.options.IsUpgradeFinalized() {
 		return errNotFinalized
 	}
-	if err := s.minutes.readGraph(ctx); err != nil {
+	if err := s.minutes.readGraph(ctx, s.queue.recordStamped); err != nil {
 		return err
 	}
-	// Stamps of two leaders would be right too, but twice as many.
-	if s.options.Chain.Status().Role != sequencer.RoleLeader {
-		s.queue.failedAt = time.Time{}
+	// A follower stamps what the leader leaves, as when that stores no blocks on a full disk. Its clock passes no minute.
+	delayTickCount := followerDelayTickCount
+	if s.options.Chain.Status().Role == sequencer.RoleLeader {
+		if err := s.minutes.appendIfDue(ctx, s.getTime()); err != nil {
+			return err
+		}
+		delayTickCount = 0
+	} else if s.minutes.latest == nil {
 		return nil
 	}
-	if err := s.minutes.appendIfDue(ctx, s.getTime()); err != nil {
-		return err
-	}
-	return s.queue.appendNext(ctx, func() (time.Time, block.Minute) {
+	return s.queue.appendNext(ctx, delayTickCount, func() (time.Time, block.Minute) {
 		now := s.getTime()
 		return now, s.minutes.selectMinute(now)
 	})
 }
 
-func newRequest(tags []block.Tag, references []block.ID) sequencer.AppendRequest {
-	return sequencer.AppendRequest{Kind: Kind, Tags: tags, References: references, OmitsSignature: true}
+func newRequest(minute block.Minute, references []block.ID) sequencer.AppendRequest {
+	return sequencer.AppendRequest{
+		Kind:           Kind,
+		Tags:           block.NewStampTags(minute),
+		References:     references,
+		OmitsSignature: true,
+	}
 }

@@ -189,7 +189,7 @@ func TestEveryMinuteOfAnOutageIsTaggedAcrossRestarts(t *testing.T) {
 			if count := f.countUntagged(startMinute + 108); count > 0 {
 				t.Errorf("%d minutes have no tag", count)
 			}
-			if tags := f.appended[len(f.appended)-1].Tags; len(tags) != 1 {
+			if tags := f.appended[len(f.appended)-1].Tags; len(tags) != 2 {
 				t.Errorf("the last stamp has %d tags, expected no missed minute", len(tags))
 			}
 		})
@@ -242,6 +242,26 @@ func TestRefusedReferenceDelaysNoOtherMember(t *testing.T) {
 	}
 }
 
+func TestFollowerStampsOnlyWhatTheLeaderLeaves(t *testing.T) {
+	f := newFixture(t, 2)
+	leader, follower := f.startNode(), f.startNode()
+	for range 2 * followerDelayTickCount {
+		f.isFollower = false
+		f.stampRecord(leader)
+		f.isFollower = true
+		follower.tick(t.Context())
+	}
+	f.runFor(follower, 10*time.Second)
+	if expected := 2*followerDelayTickCount + 1; len(f.appended) != expected {
+		t.Errorf("the notary has appended %d stamps, expected the leader's %d", len(f.appended), expected)
+	}
+	f.expose(f.chains[1].Extend(1))
+	f.runFor(follower, 10*time.Second)
+	if references := f.appended[len(f.appended)-1].ListReferences(); !slices.Contains(references, f.chains[1].Head()) {
+		t.Errorf("the last stamp references %v, expected the record that the leader lacks", references)
+	}
+}
+
 func TestStampsThatStopAreReportedWithTheirCause(t *testing.T) {
 	for expected, setFault := range map[string]func(f *fixture, isSet bool){
 		"finalized upgrade": func(f *fixture, isSet bool) { f.isUpgrading = isSet },
@@ -258,8 +278,8 @@ func TestStampsThatStopAreReportedWithTheirCause(t *testing.T) {
 		setFault(f, true)
 		f.expose(f.chains[1].Extend(1))
 		f.runFor(node, 2*time.Minute)
-		if f.expectProblem(node, expected); node.GetDelay() < time.Minute || len(f.appended) != 1 {
-			t.Errorf("%s: the delay is %v after %d stamps, expected over 1m after 1", expected, node.GetDelay(), len(f.appended))
+		if f.expectProblem(node, expected); node.GetDelay() < time.Minute {
+			t.Errorf("%s: the delay is %v, expected over 1m", expected, node.GetDelay())
 		}
 		setFault(f, false)
 		f.runFor(node, (retryTickCount+1)*tickInterval)

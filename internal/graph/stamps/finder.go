@@ -22,16 +22,31 @@ type Stamp struct {
 type Finder struct {
 	view  blockstore.View
 	index *refindex.Index
+
+	// These describe only main branches, which never change.
+	chunks        *cache[chunkKey, chunk]
+	chunkEnds     *cache[chunkKey, chunkEnd]
+	covers        *cache[coverKey, coverSearch]
+	cutoffs       *cache[minuteKey, cutoffSearch]
+	recentMinutes *cache[minuteKey, recentMinute]
 }
 
 // NewFinder returns a Finder of the stamps in view. index must have the keys of its references and tags.
 func NewFinder(view blockstore.View, index *refindex.Index) *Finder {
-	return &Finder{view: view, index: index}
+	return &Finder{
+		view:          view,
+		index:         index,
+		chunks:        newCache[chunkKey, chunk](cachedReferenceCount),
+		chunkEnds:     newCache[chunkKey, chunkEnd](cachedPositionCount),
+		covers:        newCache[coverKey, coverSearch](cachedSearchCount),
+		cutoffs:       newCache[minuteKey, cutoffSearch](cachedMinuteCount),
+		recentMinutes: newCache[minuteKey, recentMinute](cachedMinuteCount),
+	}
 }
 
 // parseRange returns the stamps of a stored range in order.
 func (f *Finder) parseRange(stored *block.Range) (stamps []Stamp, _ error) {
-	if !stored.HasMinuteTag() {
+	if !stored.MayHaveStamp() {
 		return nil, nil
 	}
 	hashed, err := f.view.HashStoredRange(*stored)

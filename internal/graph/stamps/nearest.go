@@ -73,8 +73,7 @@ func (s *nearestSearch) getFarthestSequence() (farthest uint64) {
 
 func (s *nearestSearch) searchWindow(ctx context.Context, first, last uint64) (err error) {
 	creator := s.Target.ID.Creator
-	parent := block.ID{Creator: creator, Sequence: s.Target.ID.Sequence - 1, Hash: s.Target.Header.PreviousHash}
-	page := refindex.TagPage{End: s.index.FindStart(parent, creator, refindex.Position{}), HasMore: true}
+	page := refindex.TagPage{End: s.findReferenceStart(s.Target), HasMore: true}
 	for keys := listReferenceKeys(creator, first, last); page.HasMore && len(s.covers) < s.ExpectedCount; {
 		if page, err = s.index.FindTags(ctx, keys, page.End); err != nil {
 			return err
@@ -89,6 +88,12 @@ func (s *nearestSearch) searchWindow(ctx context.Context, first, last uint64) (e
 		}
 	}
 	return nil
+}
+
+// findReferenceStart returns a position of the index before all references to target and its successors.
+func (f *Finder) findReferenceStart(target feed.Block) refindex.Position {
+	parent := block.ID{Creator: target.ID.Creator, Sequence: target.ID.Sequence - 1, Hash: target.Header.PreviousHash}
+	return f.index.FindStart(parent, parent.Creator, refindex.Position{})
 }
 
 func listReferenceKeys(creator block.MemberID, first, last uint64) (keys []refindex.Key) {

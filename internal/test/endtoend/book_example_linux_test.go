@@ -118,16 +118,6 @@ func (b *bookTest) disputeCommit(forker, other *organization) *lacev1.Proposal {
 	return proposal
 }
 
-// startWithoutPeers starts the nodes, and ends their wait for peers that are down.
-func (o *organization) startWithoutPeers() {
-	o.startNodes(0, 1, 2)
-	for _, api := range o.nodeAPIs {
-		request := &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS}
-		requireNoError(o.t, getError(api.OverrideRecovery(newContext(o.t), request)))
-	}
-	o.waitUntilReady()
-}
-
 func TestPythonExampleBooksEachCommitOnce(t *testing.T) {
 	python, environment := generatePythonStubs(t)
 	organizations := createOrganizations(t, 3)

@@ -350,3 +350,13 @@ func TestBackupThroughAPipeUsesAnotherNodeIfTheFirstIsDown(t *testing.T) {
 		t.Errorf("the report is %+v, expected two records", report)
 	}
 }
+
+// startWithoutPeers starts the nodes, and ends their wait for peers that are down.
+func (o *organization) startWithoutPeers() {
+	o.startNodes(0, 1, 2)
+	for _, api := range o.nodeAPIs {
+		request := &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS}
+		requireNoError(o.t, getError(api.OverrideRecovery(newContext(o.t), request)))
+	}
+	o.waitUntilReady()
+}

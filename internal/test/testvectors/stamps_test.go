@@ -49,6 +49,7 @@ func appendStamp(
 	target block.ID,
 	tags ...block.Tag,
 ) block.Attestation {
+	tags = append(block.NewStampTags(), tags...)
 	chain.AppendHeader(
 		block.Header{Commitment: block.Hash{1}, Pointers: []block.Pointer{{ID: target, Kind: kind}}, Tags: tags},
 	)
@@ -77,6 +78,11 @@ func TestDates(t *testing.T) {
 	fork := creator.Fork(2)
 	fork.Append()
 
+	unmarked := second.Fork(1)
+	unmarked.AppendHeader(
+		block.Header{Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}, Tags: []block.Tag{tag, tag}},
+	)
+
 	var vectors []bundleVector
 	for _, c := range []struct {
 		name string
@@ -92,6 +98,8 @@ func TestDates(t *testing.T) {
 		{"other-branch", encodeBlock(chain, stamp(first, fork.Head(), tag)), ""},
 		{"tip", encodeBlock(chain, appendStamp(first, block.PointerTip, target, tag)), ""},
 		{"other-tag", encodeBlock(chain, stamp(first, target, tag, block.Tag{1})), ""},
+		{"no-marker", encodeBlock(chain, unmarked.Attest(2, 2)), ""},
+		{"no-minute", encodeBlock(chain, stamp(first, target)), ""},
 		{"highest-minute", encodeBlock(chain, stamp(first, target, tag, later, tag)), "1+2"},
 		{"first-stamp", encodeBlock(chain, stamp(first, target, later), stamp(first, target, tag)), "1+2"},
 		{"own-stamp", encodeBlock(chain, stamp(creator, target, tag)), ""},
@@ -111,7 +119,7 @@ func TestDates(t *testing.T) {
 			t.Errorf("%s: stamps are %q, expected %q", c.name, stamps, c.expected)
 		}
 		if isUnreadable := strings.Contains(summarizeNotes(network, entry.Report.Notes), "unreadable_tag"); isUnreadable !=
-			(c.name == "other-tag") {
+			slices.Contains([]string{"other-tag", "no-marker", "no-minute"}, c.name) {
 			t.Errorf("%s: unreadable_tag is %t, expected it only for a block that is no stamp", c.name, isUnreadable)
 		}
 		vectors = append(vectors, entry)

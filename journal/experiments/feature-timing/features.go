@@ -285,5 +285,6 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 		newDecisionFeatures(own, other, writeFile, directory),
 		newInboxFeatures(own, other, writeFile, genesis),
 		newNotaryFeatures(own, oldest.GetId(), writeFile, genesis),
+		newExpiryFeatures(own, other, writeFile, directory),
 	)
 }

@@ -20,7 +20,7 @@
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean,
  *   counts: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
- *   awaited_names: string[], rule?: object, kind?: string}} Decision
+ *   awaited_names: string[], rule?: {deadline?: string, notary_names?: string[]}, kind?: string}} Decision
  * @typedef {{id: string, proposer_name: string, state: string, exposed_at: string, reference: string,
  *   reference_hash: string, decision_id: string}} InboxEntry
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp

@@ -8,7 +8,7 @@ import { PagedPanel } from "./paged_panel.js";
 /** @import { Client, Decision, MemberVerdict } from "./api.js" */
 
 /** @type {Record<string, "good" | "bad">} */
-const SEVERITY_BY_STATE = { approved: "good", committed: "good", rejected: "bad", disputed: "bad" };
+const SEVERITY_BY_STATE = { approved: "good", committed: "good", rejected: "bad", disputed: "bad", expired: "bad" };
 
 /** @param {MemberVerdict} verdict */
 function createAnswer({ block_id, member_name, verdict, disputed, counts }) {
@@ -21,11 +21,13 @@ function createAnswer({ block_id, member_name, verdict, disputed, counts }) {
  * @param {boolean} omitsAnswers whether decision may lack the answers of other members
  * @returns the state, and the answers with the parties that have given none
  */
-export function describeDecision({ state, overdue, verdicts, awaited_names }, omitsAnswers = false) {
+export function describeDecision({ state, overdue, verdicts, awaited_names, rule }, omitsAnswers = false) {
   const stateName = formatEnum(state);
+  const notaryNames = rule?.notary_names ?? [];
+  const describeWait = (/** @type {string} */ name) => `${name}: no ${notaryNames.includes(name) ? "vote" : "answer"}`;
   const answers = [
     ...verdicts.map(createAnswer),
-    ...awaited_names.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
+    ...awaited_names.map((name) => createElement("span", { class: "muted" }, describeWait(name))),
     ...(omitsAnswers ? [createElement("span", { class: "muted" }, "open the proposal for all answers")] : []),
   ];
   return [
@@ -33,6 +35,9 @@ export function describeDecision({ state, overdue, verdicts, awaited_names }, om
       "div",
       {},
       createBadge(overdue ? `${stateName}, overdue` : stateName, SEVERITY_BY_STATE[stateName] ?? "warning"),
+      ...(notaryNames.length > 0
+        ? [createElement("div", { class: "muted" }, `deadline ${rule?.deadline}, by ${notaryNames.join(", ")}`)]
+        : []),
     ),
     createElement("div", { class: "names" }, ...(answers.length > 0 ? answers : ["none"])),
   ];
