@@ -82,7 +82,8 @@ func (t *tipSelector) addTips(header *block.Header) {
 	header.Pointers = append(header.Pointers, t.takeTips(block.MaxPointers-len(header.Pointers))...)
 	t.isDue = false
 	t.lastActivity = t.executor.Now()
-	t.selectTips(tipsPerPublication, false)
+	// witnessRecords would append a block for the tips that an idle notary holds after its stamp of the minute.
+	t.selectTips(tipsPerPublication, block.IsStamp(header.Tags))
 }
 
 func (t *tipSelector) selectTips(limit int, recordsOnly bool) {
