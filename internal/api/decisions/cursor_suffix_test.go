@@ -171,6 +171,9 @@ func TestPartialCheckpointFollowsTheChangesAndSurvivesARestart(t *testing.T) {
 	proposals := n.importFromAll()
 	reader.read(n, 1000)
 	n.stopTracker()
+	// The imports can have been stored with partial checkpoints, which the next one would include.
+	n.tracker.whole.dueAt, n.tracker.savedAt = time.Time{}, time.Time{}
+	testnetwork.Must(n.tracker.step(t.Context(), true, true))
 	answer(n.chains[1], proposals[0], block.VerdictCancel)
 	n.publishEverywhere()
 	n.tracker.whole.dueAt = time.Now().Add(time.Hour)
