@@ -88,14 +88,20 @@ func (c *verdictCall) addTradeMark(ctx context.Context) error {
 	mark := block.Tag(sha256.Sum256(slices.Concat([]byte("lace/1/void-mark\x00"), c.proposal.TermsSalt[:], c.tag[:])))
 	if settlesTrade(c.Verdict) {
 		bindings, err := c.ReadTradeBindings(ctx, trade, true) // selectKeys has passed a barrier.
-		if err == nil {
-			// The proposal's own binding has no approval yet.
-			bindings = slices.DeleteFunc(bindings, func(binding TradeBinding) bool {
-				return binding.Proposal != nil && binding.Proposal.ID == c.proposal.ID
-			})
-			mark, err = c.SelectTradeMark(ctx, trade, c.proposal.Trade.Reference, bindings)
-		}
 		if err != nil {
+			return err
+		}
+		// The proposal's own binding has no approval yet.
+		others := slices.DeleteFunc(slices.Clone(bindings), func(binding TradeBinding) bool {
+			return binding.Proposal != nil && binding.Proposal.ID == c.proposal.ID
+		})
+		// An approval takes the trade's next key, and a commit relies on that of its proposal.
+		if c.Verdict == block.VerdictCommit && len(others) == len(bindings) {
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"no record binds proposal %s to trade %s, as after a restore; import its disclosure first, or cancel it",
+				c.proposal.ID, c.proposal.Trade.Reference)
+		}
+		if mark, err = c.SelectTradeMark(ctx, trade, c.proposal.Trade.Reference, others); err != nil {
 			return err
 		}
 	}

@@ -129,6 +129,41 @@ func TestLostApprovalHoldsATradeOnlyUntilItsCancellation(t *testing.T) {
 	f.expectStep(proposer, trade, TradeApproved, next.Block)
 }
 
+func TestLostProposalIsCommittedOnlyWhileItHoldsItsTrade(t *testing.T) {
+	for _, approvesFirst := range []bool{false, true} {
+		f, trade := startFixture(t, 2), newTrade("terms")
+		party := f.peers[0]
+		step := f.submit(party, trade)
+		own := step.Proposal.Record.Disclose(step.Decision, block.PartTerms)
+		party.answer(own, block.VerdictApprove)
+		duplicate := f.proposeAs(party, trade)
+		f.receiveAll()
+		f.own.loseLastRecord()
+		must(f.keyring.refresh(t.Context()))
+
+		recordVerdict := func(proposal *block.Disclosure, verdict block.Verdict) error {
+			request := decisions.VerdictRequest{Disclosure: proposal, Verdict: verdict}
+			_, err := f.options.Decisions.RecordVerdict(t.Context(), request)
+			return err
+		}
+		if approvesFirst {
+			f.check(recordVerdict(duplicate, block.VerdictApprove))
+		}
+		if err := recordVerdict(own, block.VerdictCommit); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("with approvesFirst=%t, the commit returns %v, expected failed_precondition", approvesFirst, err)
+		}
+		if approvesFirst {
+			f.check(recordVerdict(own, block.VerdictCancel))
+			continue
+		}
+		f.check(f.options.Decisions.Import(t.Context(), own, "").Err)
+		f.check(recordVerdict(own, block.VerdictCommit))
+		if err := recordVerdict(duplicate, block.VerdictApprove); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("the approval of the duplicate returns %v, expected failed_precondition", err)
+		}
+	}
+}
+
 func TestSuccessorHidesNoApprovalThatARestoreHasLost(t *testing.T) {
 	f, trade := startFixture(t, 2), newTrade("terms")
 	proposal := f.approveAndLose(f.peers[0], trade)
