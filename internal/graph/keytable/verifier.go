@@ -30,6 +30,8 @@ const (
 	entriesPerCheck = 32
 	// checksPerYield take about 50 µs.
 	checksPerYield = 4
+	// Later tables serve rarer keys and pay off later, so each tablesPerSlowdown of them add to the checks for the next.
+	tablesPerSlowdown = 170
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
@@ -148,6 +150,7 @@ func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results [
 		clear(v.validCounts)
 	}
 	checkCount, checksPerTable := v.checkCount.Load(), uint64(countEntries(v.keyWindowBits)/entriesPerCheck)
+	checksPerTable *= uint64(1 + len(v.tables)/tablesPerSlowdown)
 	v.paidCount = max(v.paidCount, checkCount-min(checkCount, uint64(len(checks))+checksPerTable))
 	for index, isValid := range results {
 		key := checks[index].Key
