@@ -84,9 +84,13 @@ func (p *pacing) initialize(options *Options, now time.Time) {
 
 // update adjusts all intervals.
 func (p *pacing) update(links []*connection, table *routing.Table, now time.Time) {
+	interval := time.Duration(p.publishInterval.Load())
 	p.speed.update(speedInputs{
-		processingDelay: p.getDelay(), publishInterval: time.Duration(p.publishInterval.Load()),
-		meshRate: p.meshPace.RangeRate, isStrained: p.isCatchingUp.Load() || table.Congestion.HasQueues(now),
+		processingDelay: p.getDelay(),
+		publishInterval: interval,
+		isRateBound:     interval > minTicksPerPublication*p.tickInterval,
+		meshRate:        p.meshPace.RangeRate,
+		isStrained:      p.isCatchingUp.Load() || table.Congestion.HasQueues(now),
 	}, now)
 	p.followNeighbors(links)
 	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate, p.tickInterval))

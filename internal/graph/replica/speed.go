@@ -31,14 +31,17 @@ const (
 
 	speedInterval = 500 * time.Millisecond
 	// The load is below 1 while the machine has CPU time to spare, and the loop is less busy than targetLoopShare.
-	targetLoopShare = 0.37
+	targetLoopShare = 0.4
 	// Beyond longPublishInterval, a lower rate delays blocks by far more than a busier loop does, so the target grows
 	// with the square root of the interval, up to maxLoopShare.
 	longPublishInterval = 200 * time.Millisecond
 	maxLoopShare        = 0.6
-	// Ticks get ahead of the rate of ranges only below targetTickLoad, or they would take the time that ranges need.
-	targetTickLoad = 0.9
-	// sampleWeight is that of the last measurement. A dip of one node's rate lasts for seconds in the whole mesh, so a
+	// Where the rate of ranges sets the publish interval, ticks get ahead of that rate only below spareTickLoad. They
+	// would otherwise take the time that ranges need.
+	spareTickLoad = 0.7
+	// riseExponent allows for the third or more of the load that does not grow with the rate.
+	riseExponent = 1.5
+	// sampleWeight is that of the last measurement. A dip of one node's rate slows the whole mesh, so a
 	// garbage collection or a burst must not cause one.
 	sampleWeight = 1.0 / 3
 )
@@ -62,8 +65,9 @@ type speedControl struct {
 type speedInputs struct {
 	processingDelay, publishInterval time.Duration
 	meshRate                         uint64
-	// isStrained means that the node or its links cannot keep up.
-	isStrained bool
+	// isStrained means that the node or its links cannot keep up, and isRateBound that a higher meshRate would
+	// shorten publishInterval.
+	isStrained, isRateBound bool
 }
 
 // update adjusts the speed and the rate if that is due.
@@ -81,7 +85,11 @@ func (s *speedControl) update(inputs speedInputs, now time.Time) {
 
 	// The carried rate varies widely between two measurements where the publish interval is as long as they are.
 	rate := max(maxRangeRateGrowth*s.carriedRate, float64(s.rangeRate)-rangeRateStep)
-	switch tickLoad := inputs.computeLoad(cpuLoad, loopShare) / targetTickLoad; {
+	tickLoad := inputs.computeLoad(cpuLoad, loopShare)
+	if inputs.isRateBound {
+		tickLoad /= spareTickLoad
+	}
+	switch {
 	case s.ignoresLoad:
 		s.speed = maxSpeed
 	case inputs.isStrained:
@@ -92,8 +100,9 @@ func (s *speedControl) update(inputs speedInputs, now time.Time) {
 		} else {
 			s.speed *= 1 + (1-tickLoad)/2
 		}
-		// A higher rate takes effect seconds later, so one that were corrected step by step would overshoot.
-		rate = min(rate, s.meshRate/inputs.computeLoad(s.cpuLoad, s.loopShare))
+		// A higher rate takes effect about a second later, so one that were corrected step by step would overshoot.
+		load := inputs.computeLoad(s.cpuLoad, s.loopShare)
+		rate = min(rate, max(s.meshRate, s.carriedRate)/min(load, math.Pow(load, riseExponent)))
 	}
 	s.rangeRate = uint64(min(max(rate, baseRangeRate), maxSpeed*baseRangeRate)) / rangeRateStep * rangeRateStep
 	s.speed = min(max(s.speed, float64(s.rangeRate)/baseRangeRate), maxSpeed)
@@ -120,11 +129,17 @@ type paceLink struct {
 // followNeighbors derives the organization's tick interval and the mesh's rate of ranges.
 func (p *pacing) followNeighbors(links []*connection) {
 	p.tickInterval = p.getOwnInterval()
-	p.meshPace = wire.Pace{RangeRate: p.speed.rangeRate}
 	for _, open := range links {
 		if open.isNearbySibling() && !open.isTailing() {
 			p.tickInterval = max(p.tickInterval, p.getLinkInterval(open))
 		}
+	}
+	p.followRates(links)
+}
+
+func (p *pacing) followRates(links []*connection) {
+	p.meshPace = wire.Pace{RangeRate: p.speed.rangeRate}
+	for _, open := range links {
 		// A rate that its node has raised would circulate for ever, but its distance grows with each link. A standby link
 		// advertises too seldom for that.
 		received := open.pace.received
@@ -153,6 +168,15 @@ func (p *pacing) getLinkInterval(open *connection) time.Duration {
 // mayDefer reports whether the next tick is soon enough for work that is due within interval after previousAt.
 func (p *pacing) mayDefer(previousAt time.Time, interval time.Duration, now time.Time) bool {
 	return now.Sub(previousAt).Abs() <= min(interval, p.baseInterval)-p.getInterval()
+}
+
+// relayRate adds a changed rate to a frame that leaves anyway. A raised one crosses wire.MaxPaceDistance links before
+// it takes effect, which advertisements alone would stretch to seconds.
+func (p *pacing) relayRate(recipient *connection) {
+	sent := &recipient.pace.sent
+	if !recipient.link.IsStandby() && (sent.RangeRate != p.meshPace.RangeRate || sent.Distance != p.meshPace.Distance) {
+		p.sendPace(recipient)
+	}
 }
 
 // sendPace tells a neighbor of a changed pace.

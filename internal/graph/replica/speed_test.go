@@ -103,6 +103,26 @@ func TestMeshPublishesAtTheLowestRateOfItsNodes(t *testing.T) {
 	}
 }
 
+func TestChangedRateTakesEffectSoonUnderLoad(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 5, 1)
+	for _, lowest := range []uint64{6000, 9000, 7000, 10_000} {
+		for end := m.Elapsed() + 750*time.Millisecond; m.Elapsed() < end; m.RunFor(10 * time.Millisecond) {
+			for index, n := range m.nodes {
+				n.pacing.speed.rangeRate, n.pacing.speed.measuredAt = lowest+uint64(index), n.loop.Now()
+			}
+			for organization := range 5 {
+				m.publish(organization, 1)
+			}
+		}
+		for _, n := range m.nodes {
+			if rate := n.pacing.meshPace.RangeRate; rate != lowest {
+				t.Errorf("%s takes the mesh's rate for %d, expected %d", n.peer, rate, lowest)
+			}
+		}
+	}
+}
+
 func TestNeighborCannotSetAPaceOutsideTheLimits(t *testing.T) {
 	t.Parallel()
 	for _, pace := range []wire.Pace{
@@ -158,7 +178,7 @@ func TestLargeMeshSettlesAboveTheBaseRateAndKeepsItsRateThroughABurst(t *testing
 			control.work = time.Duration(share * float64(speedInterval))
 			control.update(speedInputs{
 				processingDelay: 2*time.Millisecond + time.Duration(share*tickInterval),
-				publishInterval: memberCount * time.Second / time.Duration(meshRate), meshRate: meshRate,
+				publishInterval: memberCount * time.Second / time.Duration(meshRate), meshRate: meshRate, isRateBound: true,
 			}, now)
 			namedRates, rates = append(namedRates[1:], control.rangeRate), append(rates, control.rangeRate)
 		}
