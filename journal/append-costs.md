@@ -113,6 +113,8 @@ closes the files. io_uring cost up to a fifth more per fsync on the VMs, and con
 
 ## What remains
 
+[append-waits](append-waits.md) continues from here.
+
 - A leader on a VM with a processing delay of 10 to 14 ms keeps leading for a minute, and doubles its organization's median.
 - A reference whose block the siblings have not pushed yet still asks, and repeats its question on a timer. So does one where the fsync takes longer than the round trip.
 - A quarter of the rounds send the leader's progress in a packet of its own, because its write took over 1.5 ms.

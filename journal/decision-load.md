@@ -80,9 +80,30 @@ constant and turned any slowdown into latency. Windows of 5 s had p99s of 120 to
 The profiles of minutes 3 and 27 point to the host. Work that cannot grow took longer: hashing the ranges 29%, and flushing the index 13%. What can grow rose no more: merges and
 lookups 9%, and the stored states 12%. Visibility was already at 185 ms in minute 24, between two large merges. One run cannot exclude the product, though; repeat it at a fixed speed.
 
+### The third run
+
+The stalls were lacebench's. The simulated members kept every head as a possible target of pointers, 1 GB by the end, and each growth of that slice copied it while all creators waited.
+With that bounded, [the run](experiments/decision-load/run_long_peak) of `00d1c0ae` on a 16-core VM was valid, and passed its limits:
+
+| | Visibility p99, ms | Decision p99 | Erasure p99, of 2,245 | Cores |
+|---|---|---|---|---|
+| First five minutes | 179 | 321 | 19.8 | 0.534 |
+| Last five | 184 | 327 | **22.4** | 0.546 |
+
+Only the erasures miss the 10%, at 13%. Profiles and traces were taken within both windows. They show the first two of these, and the code the third. None of them yielded:
+
+| What grew | Change, made after that run |
+|---|---|
+| The cache of verdict searches filled for ten minutes, and a collection of garbage went from 7 to 13 ms of CPU time. The siblings' stayed at 6 | Its generations also end after 30 s |
+| The scan for the counterparties took 14 ms, every 10 s, and a transaction's writes up to 11 | The page tree yields at each node |
+| From 1,024 erasures on, the own chain's scrub runs half of the time, in steps of up to 4 MiB | It yields at each record |
+
+From minute 10 to 17 the host was slow: collections of an unchanged heap took twice or three times as long on all nodes, which makes them a good control. The busiest node then passed 0.7 core and
+got its second P, and the acknowledgement p99 was 35 to 100 ms. Keeping one P at that load gained nothing locally: 46 and 62 ms against 65 and 33.
+
 ## The mixed peak
 
-`mixed-peak.json` on a machine that others also loaded. It still fails its limit for the CPU time.
+`mixed-peak.json` on a machine that others also loaded. It failed its limit for the CPU time until [rounds and barriers were removed](append-waits.md).
 
 | | Erasure p99, ms | Read p99 | Acknowledgement p99 | Visibility p99 | Busiest node, cores |
 |---|---|---|---|---|---|

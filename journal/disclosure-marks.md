@@ -59,3 +59,6 @@ member, so for all that a node can tell, any one hash that it skips is the answe
 | Each answer also carries the proposal's sequence, encrypted for the proposer under a key of the pair | Constant, and unlinkable for others. It needs a new format for all members and a second tag, and covers no earlier answer. Not built; the keys of the inbox would serve |
 
 A closed record of `Append` no longer searches: its own closing takes three keys. Each check also passed over the roster for the standing, which is now cached.
+
+The pair's key was weighed again, and stays unbuilt. A verdict with only its first tag counts as an answer, whether a released node or a plain `Append` has made it. So the guard would
+either miss those, which is bug 167, or keep the search. That search takes 0.5 ms of CPU time per record among 300 members (`BenchmarkErasureCheck`), about as much as the rest of a single erasure.

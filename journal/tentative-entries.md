@@ -27,6 +27,7 @@ acknowledges it as any other, and the leader then proposes the same bytes. Later
 - **Safety of the bar.** An entry reaches a disk only through a follower's check. If both refuse, no later leader can have it.
 - **A refusal ends the term**, unless the other follower has accepted. That takes one election, after which the leader asks first for 10 s, so a lasting disagreement causes no more.
 - The leader's fsync now follows the round trip. So it is used only where the round trip is the longer of the two, and only once the upgrade is finalized.
+  With the follower's [early clearance](append-waits.md), it is now used at any distance.
 
 A follower's request behind a tentative entry waits for it, which is at most what the question used to take.
 
