@@ -238,8 +238,8 @@ func (o *Organization) Erase(records ...*Record) {
 		ids[index], record.isErasureRequested = record.ID, true
 	}
 	o.retryOperation(func(node *Node, reply func(bool)) {
-		node.Core().Sequencer.EraseRecords(ids, func(_ int, err error) {
-			if err != nil {
+		finish := func(_ int, err error) {
+			if err != nil && !errors.Is(err, sequencer.ErrLeaderChanged) {
 				node.checkRetryable(err)
 			}
 			for _, record := range records {
@@ -248,6 +248,17 @@ func (o *Organization) Erase(records ...*Record) {
 				}
 			}
 			reply(err == nil)
+		}
+		chain := node.Core().Sequencer
+		chain.PrepareErasure(ids, func(prepared sequencer.PreparedErasure, err error) {
+			switch {
+			case err != nil:
+				finish(0, err)
+			case prepared != nil:
+				prepared(finish)
+			default:
+				chain.EraseRecords(ids, finish)
+			}
 		})
 	})
 }
