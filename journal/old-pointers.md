@@ -33,6 +33,6 @@ The other members' visibility p99 was 143 ms before the flood and 301 ms in the 
 
 ## What is left
 
-A node that restarts takes its siblings' holds from their reports, for a minute. A file would miss the last seconds before a crash, and the stored ranges of a long flood take too long to read again.
+A node that restarts takes its siblings' holds from the first report of each. My first version did so for a minute, in which three idle nodes prolonged each other's holds by the age of their clocks. A file would miss the last seconds before a crash, and the stored ranges of a long flood take too long to read again.
 Only a restart of all three forgets them: the own chain can then point to the flood, and is late at the nodes that read an archive. The limit is per creator, so about five
 flooders saturate a node.

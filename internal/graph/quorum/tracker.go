@@ -92,6 +92,8 @@ type Tracker struct {
 	peerQueries    peerQueries
 	ownHolders     ownHolders
 	anchors        anchorQueries
+	// hasAdoptedHolds is set by the first report of each sibling, which covers the ranges from before the start.
+	hasAdoptedHolds [network.NodeCount]bool
 }
 
 // NewTracker returns a Tracker without links.
@@ -207,9 +209,12 @@ func (t *Tracker) HandleMessage(sender *Link, message wire.Message, now time.Tim
 	case *wire.HeldCreators:
 		if sender.isSibling() {
 			sender.probe.holds = message.Holds
-			t.options.OldPointers.AdoptHolds(message.Holds)
 		}
 	case *wire.Report:
+		if index := sender.Link.Peer().NodeIndex; sender.isSibling() && !t.hasAdoptedHolds[index] {
+			t.hasAdoptedHolds[index] = true
+			t.options.OldPointers.AdoptHolds(sender.probe.holds)
+		}
 		t.freshness.handleReport(sender, message, now)
 	case *wire.FrontierQuery:
 		t.frontiers.handleQuery(sender, message)

@@ -28,8 +28,6 @@ const (
 	majorityInterval = time.Second
 	// maxReferenceWait is how long a reference waits for its target's release, instead of being retried.
 	maxReferenceWait = 500 * time.Millisecond
-	// adoptionPeriod after its start covers a node's first reports from its siblings, also after a replacement.
-	adoptionPeriod = time.Minute
 )
 
 // hold keeps own pointers from the blocks that follow sequence, up to the next hold's, until OldPointerPacer.clock has
@@ -66,15 +64,15 @@ type OldPointerPacer struct {
 	recentTargets *lru.Cache[block.ID, struct{}]
 	backlogs      map[block.MemberID]*oldPointerBacklog
 	// clock runs with the time, and jumps to where most members are.
-	clock, comparedAt     time.Duration
-	startedAt, advancedAt time.Time
+	clock, comparedAt time.Duration
+	advancedAt        time.Time
 }
 
 // NewOldPointerPacer returns the pacer of a node of self.
 func NewOldPointerPacer(self block.MemberID, view OldPointerView, now time.Time) *OldPointerPacer {
 	return &OldPointerPacer{
 		self: self, view: view, recentTargets: lru.New[block.ID, struct{}](recentTargetCount, nil),
-		backlogs: map[block.MemberID]*oldPointerBacklog{}, startedAt: now, advancedAt: now,
+		backlogs: map[block.MemberID]*oldPointerBacklog{}, advancedAt: now,
 	}
 }
 
@@ -183,13 +181,11 @@ func (p *OldPointerPacer) ListHolds() (holds []wire.Hold) {
 	return holds
 }
 
-// AdoptHolds takes a sibling's result of ListHolds, if the pacer is new and so has missed the ranges before its start.
+// AdoptHolds takes a sibling's result of ListHolds, for a node that has missed the ranges before its start. Nodes that
+// adopted each other's holds repeatedly would prolong them.
 func (p *OldPointerPacer) AdoptHolds(holds []wire.Hold) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.advancedAt.Sub(p.startedAt).Abs() > adoptionPeriod {
-		return
-	}
 	for _, adopted := range holds {
 		releaseAt := p.clock + time.Duration(min(adopted.Milliseconds, math.MaxUint32))*time.Millisecond
 		backlog := p.getBacklog(adopted.Creator)

@@ -126,9 +126,4 @@ func TestRestartedPacerAdoptsASiblingsHolds(t *testing.T) {
 	f.expectLimits(2*time.Second, 2, 7, 7)
 	f.expectLimits(1200*time.Millisecond, 2, 551, 551)
 	f.expectLimits(time.Second, 2, quota.Unlimited, quota.Unlimited)
-
-	// A sibling that checks the pointers later prolongs no hold of a node that has seen them all.
-	f.expectLimits(time.Minute, 2, quota.Unlimited, quota.Unlimited)
-	f.pacer.AdoptHolds(holds)
-	f.expectLimits(0, 2, quota.Unlimited, quota.Unlimited)
 }
