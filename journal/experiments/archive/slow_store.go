@@ -15,6 +15,7 @@ import (
 
 func main() {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "127.0.0.1:8333"})
+	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 1024} // By default most requests would open a connection.
 	log.Fatal(
 		http.ListenAndServe("127.0.0.1:8334", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			for isDown := true; isDown && request.Context().Err() == nil; {
@@ -22,8 +23,10 @@ func main() {
 				_, err := os.Stat(os.Args[1])
 				isDown = err == nil
 			}
-			log.Println(request.Method, request.URL.Path, request.Header.Get("Range"), request.ContentLength)
+			start := time.Now()
 			proxy.ServeHTTP(response, request)
+			milliseconds := time.Since(start).Milliseconds()
+			log.Println(request.Method, request.URL.Path, request.Header.Get("Range"), request.ContentLength, milliseconds)
 		})),
 	)
 }
