@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/math/fp25519"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -17,7 +18,7 @@ type batch struct {
 	terms    []term
 	input    []byte
 	// loadSink keeps the compiler from removing the loads of sumTerms.
-	loadSink uint64
+	loadSink byte
 }
 
 // add computes [S]B - [k]A for checks[index]. keyTable is that of -A.
@@ -43,25 +44,28 @@ func (b *batch) finish(checks []block.SignatureCheck, results []bool) {
 	b.prefixes = invertAll(len(b.points), func(index int) *element { return &b.points[index].z }, b.prefixes)
 	for position, index := range b.indexes {
 		point := &b.points[position]
-		point.x.multiply(&point.x, &point.z)
-		point.y.multiply(&point.y, &point.z)
-		x, y := point.x.export(), point.y.export()
-		encoding := [32]byte(y.Bytes())
-		encoding[31] |= byte(x.IsNegative()) << 7
-		results[index] = encoding == [32]byte(checks[index].Signature[:32])
+		fp25519.Mul(&point.x, &point.x, &point.z)
+		fp25519.Mul(&point.y, &point.y, &point.z)
+		fp25519.Modp(&point.x)
+		fp25519.Modp(&point.y)
+		point.y[31] |= point.x[0] << 7
+		results[index] = point.y == element(checks[index].Signature[:32])
 	}
 	b.points, b.indexes = b.points[:0], b.indexes[:0]
 }
 
 func (b *batch) sumTerms() extendedPoint {
 	// Go has no prefetch instruction. These independent loads of both cache lines let the misses overlap.
-	var sink uint64
+	var sink byte
 	for _, next := range b.terms {
-		sink += next.entry.sum[0] + next.entry.product[3]
+		sink += next.entry.sum[0] + next.entry.product[31]
 	}
 	b.loadSink = sink
-	sum := extendedPoint{y: element{1}, z: element{1}}
-	for _, next := range b.terms {
+	if len(b.terms) == 0 {
+		return extendedPoint{y: element{1}, z: element{1}}
+	}
+	sum := convertEntry(b.terms[0].entry, b.terms[0].isNegated)
+	for _, next := range b.terms[1:] {
 		sum.addEntry(next.entry, next.isNegated)
 	}
 	return sum

@@ -1,6 +1,9 @@
 package keytable
 
-import "filippo.io/edwards25519/field"
+import (
+	"filippo.io/edwards25519/field"
+	"github.com/cloudflare/circl/math/fp25519"
+)
 
 // doubleD and quadrupleD are multiples of the curve constant d = -121665/121666.
 var doubleD, quadrupleD = multiplyD(2), multiplyD(4)
@@ -19,33 +22,42 @@ type entry struct{ sum, difference, product element }
 
 // addEntry takes seven multiplications.
 func (p *extendedPoint) addEntry(added *entry, isNegated bool) {
-	var lower, upper, cross, e, f, g, h element
-	sum, difference, zPlusCross, zMinusCross := &added.sum, &added.difference, &g, &f
+	sum, difference := &added.sum, &added.difference
+	var cross, e, h element
+	f, g := &cross, &p.z
 	if isNegated {
-		sum, difference, zPlusCross, zMinusCross = difference, sum, zMinusCross, zPlusCross
+		sum, difference, f, g = difference, sum, g, f
 	}
-	lower.subtract(&p.y, &p.x)
-	upper.add(&p.y, &p.x)
-	cross.multiply(&p.t, &added.product)
-	lower.multiply(&lower, difference)
-	upper.multiply(&upper, sum)
-	zPlusCross.add(&p.z, &cross)
-	zMinusCross.subtract(&p.z, &cross)
-	e.subtract(&upper, &lower)
-	h.add(&upper, &lower)
-	p.z.multiply(&f, &g)
-	p.x.multiply(&e, &f)
-	p.y.multiply(&g, &h)
-	p.t.multiply(&e, &h)
+	fp25519.AddSub(&p.y, &p.x)
+	fp25519.Mul(&cross, &p.t, &added.product)
+	fp25519.Mul(&e, &p.x, difference)
+	fp25519.Mul(&h, &p.y, sum)
+	fp25519.AddSub(&p.z, &cross)
+	fp25519.AddSub(&h, &e)
+	fp25519.Mul(&p.x, &e, f)
+	fp25519.Mul(&p.y, g, &h)
+	fp25519.Mul(&p.t, &e, &h)
+	fp25519.Mul(&p.z, f, g)
+}
+
+// convertEntry takes one multiplication.
+func convertEntry(source *entry, isNegated bool) extendedPoint {
+	p := extendedPoint{x: source.difference, y: source.sum, z: element{1}}
+	if isNegated {
+		p.x, p.y = p.y, p.x
+	}
+	fp25519.AddSub(&p.y, &p.x)
+	fp25519.Mul(&p.t, &p.x, &p.y)
+	return p
 }
 
 // add is addEntry with every term multiplied by twice added.z.
 func (p *extendedPoint) add(added *extendedPoint) {
 	var scaled entry
-	scaled.sum.add(&added.y, &added.x)
-	scaled.difference.subtract(&added.y, &added.x)
-	scaled.product.multiply(&added.t, &doubleD)
-	p.z.multiply(&p.z, &added.z)
-	p.z.add(&p.z, &p.z)
+	fp25519.Add(&scaled.sum, &added.y, &added.x)
+	fp25519.Sub(&scaled.difference, &added.y, &added.x)
+	fp25519.Mul(&scaled.product, &added.t, &doubleD)
+	fp25519.Mul(&p.z, &p.z, &added.z)
+	fp25519.Add(&p.z, &p.z, &p.z)
 	p.addEntry(&scaled, false)
 }

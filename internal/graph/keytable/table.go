@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/math/fp25519"
 )
 
 // scalarBits includes one bit for the carry of the signed digits.
@@ -30,7 +31,7 @@ func (t table) fill(point *edwards25519.Point) {
 		multiple, addend := base, base
 		for index := range entries {
 			entries[index].sum, entries[index].difference = multiple.x, multiple.y
-			entries[index].product.add(&multiple.z, &multiple.z)
+			fp25519.Add(&entries[index].product, &multiple.z, &multiple.z)
 			if index == digitCount-1 {
 				addend = multiple
 			}
@@ -42,12 +43,12 @@ func (t table) fill(point *edwards25519.Point) {
 	for index := range t.entries {
 		next := &t.entries[index]
 		var halfX, halfY element
-		halfX.multiply(&next.sum, &next.product)
-		halfY.multiply(&next.difference, &next.product)
-		next.sum.add(&halfY, &halfX)
-		next.difference.subtract(&halfY, &halfX)
-		next.product.multiply(&halfX, &halfY)
-		next.product.multiply(&next.product, &quadrupleD)
+		fp25519.Mul(&halfX, &next.sum, &next.product)
+		fp25519.Mul(&halfY, &next.difference, &next.product)
+		fp25519.Add(&next.sum, &halfY, &halfX)
+		fp25519.Sub(&next.difference, &halfY, &halfX)
+		fp25519.Mul(&next.product, &halfX, &halfY)
+		fp25519.Mul(&next.product, &next.product, &quadrupleD)
 	}
 }
 
