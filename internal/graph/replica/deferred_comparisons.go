@@ -42,8 +42,9 @@ func (d *forkDetector) deferIfArchived(err error, sender *connection, prepare fu
 }
 
 // deferRange is deferIfArchived for a live range that is not known to extend or repeat its chain.
-func (d *forkDetector) deferRange(err error, sender *connection, signed block.Range) {
+func (d *forkDetector) deferRange(err error, sender *connection, live *block.Range) {
 	d.deferIfArchived(err, sender, func() func() error {
+		signed := *live
 		signed.Bodies = bytes.Clone(signed.Bodies) // They alias a frame.
 		return func() error {
 			hashed, err := block.HashRange(signed)

@@ -80,7 +80,7 @@ func (d *forkDetector) compareAttestation(attestation *block.Attestation) (readE
 // handleConflictingRange convicts the creator of a live range that contradicts
 // the local chain at sequence. The range's signature is not yet verified.
 func (d *forkDetector) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) {
-	d.deferRange(d.convictOfRange(sender, signed, sequence), sender, signed.Range)
+	d.deferRange(d.convictOfRange(sender, signed, sequence), sender, &signed.Range)
 }
 
 func (d *forkDetector) convictOfRange(sender *connection, signed *block.HashedRange, sequence uint64) error {

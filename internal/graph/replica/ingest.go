@@ -160,7 +160,7 @@ func (in *ingester) verify(checks []block.SignatureCheck) []bool {
 func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	signed := staged.hashed
 	relation, sequence, err := in.gate.Classify(signed)
-	in.forks.deferRange(err, staged.sender, signed.Range)
+	in.forks.deferRange(err, staged.sender, &signed.Range)
 	// An early drain may have exhausted the creator's quota since the range was staged.
 	if err != nil || relation == causal.Gap || signed.First > in.table.Limit(staged.creator) {
 		return nil //nolint:nilerr // A read error is local, and the store has recorded it as damage.

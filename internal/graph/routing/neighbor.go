@@ -72,11 +72,10 @@ type Neighbor struct {
 	replayPosition    int
 	advertisedTotal   uint64 // the sum of advertised at the last measurement of the load
 	// unadvertised has the creators that may have changed since the last advertisement.
-	unadvertised       creatorSet
-	progressEntryCount int // of the last advertisement
-	unsentHeadCount    int // of the routes whose sentHeadSequence is behind their sentSequence
-	headPosition       int
-	stalledAt          time.Time // when one of its gaps was last found stalled
+	unadvertised    creatorSet
+	unsentHeadCount int // of the routes whose sentHeadSequence is behind their sentSequence
+	headPosition    int
+	stalledAt       time.Time // when one of its gaps was last found stalled
 
 	frames frameSchedule
 	// isSilent means that its frames have been late for failoverDelay.

@@ -117,7 +117,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) (sentCount int) {
 // Advertise sends the neighbor the sequences and distances that have changed,
 // and the next few changed head hashes. It reports whether anything had changed.
 func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
-	progress := wire.Progress{Entries: make([]wire.ProgressEntry, 0, n.progressEntryCount)}
+	progress := wire.Progress{Entries: n.table.progressEntries[:0]}
 	var routes wire.Routes
 	for _, neighbor := range n.table.neighbors {
 		neighbor.unadvertised.addAll(n.table.changedCreators)
@@ -143,7 +143,7 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 			route.sentDistance = distance
 		}
 	}
-	n.progressEntryCount = len(progress.Entries)
+	n.table.progressEntries = progress.Entries
 	heads := n.selectHeads(store)
 	if len(progress.Entries) > 0 {
 		n.outbox.Send(&progress)
