@@ -24,11 +24,20 @@ const (
 // maxInterval is two of the runtime's time slices.
 const maxInterval = 20 * time.Millisecond
 
+// Waits of up to freeWaitBurst at once, and of 1/freeWaitDivisor of the time, do not postpone the next yield. That covers
+// the several steps of an append within one tick.
+const (
+	freeWaitBurst   = 2 * time.Millisecond
+	freeWaitDivisor = 4
+)
+
 var (
 	isEnabled atomic.Bool
 	startedAt = time.Now()
 	// dueAt is the time since startedAt before which no goroutine yields.
-	dueAt             atomic.Int64
+	dueAt atomic.Int64
+	// refilledAt is the time since startedAt from which all of freeWaitBurst is available again.
+	refilledAt        atomic.Int64
 	getWaiter         = sync.OnceValue(newWaiter)
 	getReadinessCheck = sync.OnceValue(newReadinessCheck)
 )
@@ -56,8 +65,19 @@ func ToPoller() {
 		runtime.Gosched() // This runs due timers, and the poller may have put this goroutine before the others.
 		end = time.Since(startedAt)
 	}
-	// Goroutines and threads that never yield take whole time slices, so the caller gets as long as they have had.
-	dueAt.Store(int64(end + min(max(end-start, minInterval), maxInterval)))
+	dueAt.Store(int64(end + computeInterval(start, end)))
+}
+
+// computeInterval returns the time from a yield that has lasted from start to end until the next. Goroutines and threads
+// that never yield take whole time slices, so beyond the free waits the caller gets as long as they have had.
+func computeInterval(start, end time.Duration) time.Duration {
+	const maxDebt = freeWaitBurst * freeWaitDivisor
+	debt := max(time.Duration(refilledAt.Load()), start) + freeWaitDivisor*(end-start) - end
+	refilledAt.Store(int64(end + min(debt, maxDebt)))
+	if debt <= maxDebt {
+		return minInterval
+	}
+	return min(max(end-start, minInterval), maxInterval)
 }
 
 // BeforeBlockingCall is ToPoller for a goroutine that makes many short blocking calls, each of which keeps the P. It

@@ -73,6 +73,22 @@ func TestCallerThatHasWaitedForATimeSliceDoesNotYieldAtOnceAgain(t *testing.T) {
 	}
 }
 
+func TestOnlyOccasionalWaitsAreFree(t *testing.T) {
+	defer refilledAt.Store(0)
+	refilledAt.Store(0)
+	const wait, yieldCount = 700 * time.Microsecond, 1000
+	if interval := computeInterval(0, wait); interval != minInterval {
+		t.Errorf("a first wait of %v postpones the next yield by %v, expected %v", wait, interval, minInterval)
+	}
+	now := wait
+	for range yieldCount {
+		now += wait + computeInterval(now, now+wait)
+	}
+	if share := 1 - float64(yieldCount*wait)/float64(now); share < 0.49 {
+		t.Errorf("beside a thread that takes %v at each yield the caller runs for %.2f of the time, expected half", wait, share)
+	}
+}
+
 func BenchmarkToPoller(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	SetEnabled(true)
