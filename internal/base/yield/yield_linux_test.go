@@ -85,7 +85,7 @@ func TestOnlyOccasionalWaitsAreFree(t *testing.T) {
 		now += wait + computeInterval(now, now+wait)
 	}
 	if share := 1 - float64(yieldCount*wait)/float64(now); share < 0.49 {
-		t.Errorf("beside a thread that takes %v at each yield the caller runs for %.2f of the time, expected half", wait, share)
+		t.Errorf("with a wait of %v at each yield the caller runs for %.2f of the time, expected half", wait, share)
 	}
 }
 
