@@ -42,6 +42,8 @@ func TestFilterChangedDuringAnOutageStartsAtTheNewestDecision(t *testing.T) {
 	node := startFakeNode(t, "bank-")
 	page := openPage(t, node.url+"#token="+validToken)
 	page.waitForText("#decisions tr", "party: approve (disputed, but counts")
+	page.waitForText("#decisions tr", "deadline 2027-01-01T00:00:00Z, by notary")
+	page.waitForText("#decisions tr", "notary: no vote")
 	page.waitForText("#decisions-caption", "as of")
 	page.clickElement("#decisions-next")
 	page.waitForText("#decisions tr", "proposer #2")

@@ -234,6 +234,8 @@ func (n *fakeNode) ListDecisions(
 		Verdicts: []*lacev1.MemberVerdict{
 			{MemberName: "party", Verdict: lacev1.Verdict_VERDICT_APPROVE, Disputed: true, Counts: true},
 		},
+		Rule:         &lacev1.Rule{NotaryNames: []string{"notary"}, Deadline: &timestamppb.Timestamp{Seconds: 1798761600}},
+		AwaitedNames: []string{"notary"},
 	}
 	return &lacev1.ListDecisionsResponse{Decisions: []*lacev1.Decision{listed}, Cursor: cursor, HasMore: true}, nil
 }
