@@ -31,7 +31,7 @@ signature in a sparse network, which is 87 kB of base64 for each notary. `Range.
 - `experiments/notaries/peak.patch` makes one real organization and two of 299 simulated ones notaries at 45,000 blocks/s. In three alternating pairs of runs
   on four shared cores, the median node took 0.313, 0.318 and 0.303 core without them, and 0.301, 0.311 and 0.328 with them. The leader took 0.361, 0.364
   and 0.349, against 0.359, 0.372 and 0.379. The bytes on the links varied by a third between equal runs, so the share is that of the signed ranges.
-- `experiments/notaries/edit_proof.py` gives both verifiers 45,274 edits of the largest of those proofs: one bit of each byte, and the removal of each attestation. Both refuse all.
+- `experiments/notaries/edit_proof.py` gives both verifiers 46,006 edits of the largest of 100 proofs from such a run: one bit of each byte, and the removal of each attestation. Both refuse all.
 - The same model wrote both verifiers' stamps, so they are less independent than the rest. A test compares their readings of 2,057 typed times, and found one difference.
 
 ## Expiry
@@ -54,12 +54,12 @@ and of the blocks that this covers. A node holds those with the chain, so all no
 the search stopped at an `expired` that rested on a revoked notary's missing vote, where the model had `superseded`. Six planted bugs are caught, two of them only by tests added for them.
 `TestBothPartiesBookWhatTheNotariesDecide` runs the cases on real nodes. There an approval or a commit is late only while the notaries are stopped, because nodes otherwise refuse it.
 
-| `BenchmarkVotes`, 100,000 decisions, one run | Three notaries | None |
+| `BenchmarkVotes`, 100,000 decisions, three runs | Three notaries | None |
 |---|---|---|
-| Rebuild | 11.3 s (0.8 s for 10,000) | 5.1 s |
-| Following a decision | 190 µs | 104 µs |
-| A late commit | 4.5 ms (4.1 ms among 10,000) | |
-| All expire in one minute | One step of 5.6 s | |
+| Rebuild | 9.7-11.3 s (0.7-0.9 s for 10,000) | 5.0-5.3 s |
+| Following a decision | 190-213 µs | 83-111 µs |
+| A late commit | 4.0-4.5 ms (3.9-6.7 ms among 10,000) | 0.4-0.9 ms in two runs |
+| All expire in one minute | One step of 5.6-5.9 s | |
 
 ## What is left
 
