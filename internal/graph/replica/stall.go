@@ -35,13 +35,20 @@ type Stall struct {
 type stallState struct {
 	current Stall
 	// exposedCount is the sum of the other members' durable heads at advancedAt.
-	exposedCount uint64
-	advancedAt   time.Time
+	exposedCount          uint64
+	advancedAt, checkedAt time.Time
 }
 
 // updateStall logs the start of a stall, each change of its cause, and its end.
 func (s *statusReporter) updateStall(now time.Time) {
 	state := &s.stall
+	// A check costs a pass over every route.
+	const intervalPerCreator = 125 * time.Microsecond
+	if now.Sub(state.checkedAt).Abs() < time.Duration(s.table.CreatorCount())*intervalPerCreator &&
+		state.current.Cause == "" {
+		return
+	}
+	state.checkedAt = now
 	var exposedCount, committedCount uint64
 	for creator, head := range s.quorum.GetDurableSequences() {
 		if s.table.CreatorID(creator) != s.ingester.self.Member {
@@ -54,7 +61,7 @@ func (s *statusReporter) updateStall(now time.Time) {
 		if state.current.Cause != "" {
 			s.logger.Info("the node advances again", "stall_duration", now.Sub(state.advancedAt))
 		}
-		*state = stallState{exposedCount: exposedCount, advancedAt: now}
+		*state = stallState{exposedCount: exposedCount, advancedAt: now, checkedAt: now}
 		return
 	}
 	if now.Sub(state.advancedAt) < stallDelay {

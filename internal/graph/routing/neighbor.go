@@ -41,6 +41,7 @@ type route struct {
 	failureCount uint8
 
 	isSubscribed           bool
+	isTaken                bool  // this node has subscribed at the neighbor
 	hasGap                 bool  // Table.gaps has an entry for this route
 	remoteIndex            int16 // the creator's index in the neighbor's list, or -1
 	distance, sentDistance uint16
@@ -69,6 +70,7 @@ type Neighbor struct {
 	isFarAhead        bool // liveLead exceeds the live gap
 	isLagging         bool // some subscription's cursor may be behind the committed head
 	subscriptionCount int  // of the creators that it takes from this node
+	takenCount        int  // of the routes with isTaken
 	replayPosition    int
 	advertisedTotal   uint64 // the sum of advertised at the last measurement of the load
 	// unadvertised has the creators that may have changed since the last advertisement.
@@ -125,14 +127,7 @@ func (n *Neighbor) HasRoute() bool {
 }
 
 // CountSubscriptions returns how many creators the node takes from the neighbor.
-func (n *Neighbor) CountSubscriptions() (count int) {
-	for index := range n.table.creators {
-		if n.table.creators[index].isTakenFrom(n) {
-			count++
-		}
-	}
-	return count
-}
+func (n *Neighbor) CountSubscriptions() int { return n.takenCount }
 
 // Deficit returns how many committed blocks the neighbor has not advertised.
 func (n *Neighbor) Deficit() uint64 {

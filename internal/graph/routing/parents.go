@@ -55,11 +55,15 @@ func (t *Table) SelectParents(now time.Time) {
 	t.areAllRoutesOutdated = false
 	t.outdatedCreators.retain(func(index int) bool {
 		creator := &t.creators[index]
+		distance, entryDistance, wasWithdrawn := creator.distance, creator.entryDistance, creator.reachability.isWithdrawn()
 		t.selectParent(index, now)
 		creator.distance = t.computeDistance(index)
 		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.OwnDelay.getPenalty(), now)
-		t.changedCreators.add(index)
-		return creator.reachability.isWithdrawn()
+		isWithdrawn := creator.reachability.isWithdrawn()
+		if creator.distance != distance || creator.entryDistance != entryDistance || isWithdrawn != wasWithdrawn {
+			t.changedCreators.add(index)
+		}
+		return isWithdrawn
 	})
 }
 

@@ -133,6 +133,9 @@ func (f *fixture) expectSubscriptions(expected ...string) {
 		if neighbor.isSubscribed {
 			names = append(names, name)
 		}
+		if count := neighbor.CountSubscriptions(); (count > 0) != neighbor.isSubscribed {
+			f.Errorf("CountSubscriptions is %d at %s, whose isSubscribed is %t", count, name, neighbor.isSubscribed)
+		}
 	}
 	slices.Sort(names)
 	if !slices.Equal(names, expected) {

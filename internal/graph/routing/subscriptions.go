@@ -53,13 +53,19 @@ type tentativeSubscription struct {
 }
 
 func (t *Table) subscribe(index int, neighbor *Neighbor) {
-	remoteIndex := int(neighbor.routes[index].remoteIndex)
-	neighbor.outbox.Send(&wire.Subscribe{Creator: remoteIndex, After: t.creators[index].received})
+	route := &neighbor.routes[index]
+	if !route.isTaken {
+		route.isTaken = true
+		neighbor.takenCount++
+	}
+	neighbor.outbox.Send(&wire.Subscribe{Creator: int(route.remoteIndex), After: t.creators[index].received})
 }
 
 // releaseSubscription unsubscribes from a neighbor unless it still has a role for the creator.
 func (t *Table) releaseSubscription(index int, neighbor *Neighbor) {
-	if neighbor != nil && !t.creators[index].isTakenFrom(neighbor) {
+	if neighbor != nil && neighbor.routes[index].isTaken && !t.creators[index].isTakenFrom(neighbor) {
+		neighbor.routes[index].isTaken = false
+		neighbor.takenCount--
 		neighbor.outbox.Send(&wire.Unsubscribe{Creator: int(neighbor.routes[index].remoteIndex)})
 	}
 }
