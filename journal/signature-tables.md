@@ -35,6 +35,12 @@ With 8 bits, 495 VMs spent 18 ms per second on building tables between their 5th
 - A product-scanning multiplication was no faster than rows: the compiler moves each operand through RAX either way.
 - Networks under the `cofactorless` rule get no tables, since they have chosen the certified module.
 
+## Later: a library's arithmetic
+
+Cloudflare's CIRCL exports the same four limbs, with MULX assembly, and has replaced our three operations. On a quiet core an addition took 96 ns against 102. In 40 alternating runs of `BenchmarkVerify` on a shared machine a
+signature took 9.2, 11.1 and 12.1 µs at p10, p50 and p90, against 9.3, 11.6 and 14.2. On seven VMs signatures took 44 ms per second against 49 and 47. All of these but the first include starting a sum with its first term, which saves 6 of 413
+multiplications. **The library's portable code, which arm64 gets, took 14 to 18% longer than ours** on this CPU.
+
 ## Wrong guess
 
 [organization-tick](organization-tick.md) rejected tables because one addition of the library took 325 ns. That was its general addition. The mixed one takes 150 ns, and 120 with four limbs.
