@@ -70,7 +70,7 @@ Earlier runs had shown no gain, but then a second copy was hashed, and nodes pol
 **Two entries are the default.** They buy 40 to 70 ms at the p99 for 54 bytes per block, which is 19 Mbit/s per organization at the peak. The workloads' limits on
 bytes rose by one copy. The price is highest on a line that suddenly carries less than two copies. A node drops its second entry about 0.5 s after that, but the queue has to drain.
 In `slow-member.json` with two real organizations on four cores, the longest acknowledgement was 1.3 to 3.7 s in five runs, against 0.9 to 2.3 in four with one entry; the limit is 2.
-A second entry that starts only after stalls or losses were seen would spare clean networks its cost, and was not built.
+[full-line](full-line.md) has the cause and the fix. A second entry that starts only after stalls or losses were seen would spare clean networks its cost, and was not built.
 
 ## Design of the hedges
 

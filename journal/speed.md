@@ -105,7 +105,7 @@ With 4,096 members of which 30 publish, the passes over all members run ten time
 
 ## What stands in the way
 
-- **3,000 members miss their limit, and by more than before.** With one entry and the simulated members' earlier rule, one run had 382 ms. With two entries and the leaders' rule, three runs had 467, 506 and
+- **3,000 members missed their limit, and by more than before**, until [large-meshes](large-meshes.md). With one entry and the simulated members' earlier rule, one run had 382 ms. With two entries and the leaders' rule, three runs had 467, 506 and
   781 beside `members-1000.json`, and three on a shared machine 660 to 847. The nodes carry only 5,400 to 8,400 ranges/s, and stay near speed 1 for the first 10 s or more. The cause is not established. It is not the
   second entry: one run without it had 870. Building signature tables took 12% of a node's time in seconds 5 to 13. The quiet creators' rule is the other suspect, since it came between those
   measurements: its hold overrides the random spacing that spreads the phases, and the speed now bounds the real rate of ranges. `members-1000.json` had 169, 183 and 183, at up to 0.79 of its 0.8 core.
