@@ -16,7 +16,7 @@ One organization of `steady-165.json` at speed 1, per node and second, from `per
 | Packets sent | 1,195 | To peers 355; to siblings with the tick 99, after it 33, with pushed heads 81; Raft 197; the API 127; keepalives and queries 44; bare ACKs 240 |
 | System calls | 6,070 | Polls 1,540; reads 1,520; socket writes 900; yields 410; the runtime's monitor thread 580; files 810 |
 | Context switches | 1,340 | The loops go to sleep 510 times; the monitor thread causes 530; the fsync worker preempts 170 times |
-| Timers that fire | 129 | Over half only to find that a sibling's frame had come first |
+| Timers that fire | 129 | About half only to find that a sibling's frame had come first |
 | Ranges received | 4,500 | 1,750 are second copies, which are decoded and dropped unhashed |
 | Ranges sent to siblings | 3,000 | 700 came from the other sibling, and were the reason for the packets after the tick |
 | Per range | | 7 allocations, about 25 map lookups, 14 locks and 7 readings of the clock |
@@ -70,7 +70,7 @@ Judged and not built:
 
 ## Wrong guesses
 
-- **That the misses on each creator's state were most of the replica's time, and would overlap.** Such loads are about a quarter of it. The prefetching cost 6 ms per second and saved 5: it read whole structures, of which a range
+- **That the misses on each creator's state were most of the replica's time, and would overlap.** By the profile's leaves, such loads are about a quarter of the path of a range. The prefetching cost 6 ms per second and saved 5: it read whole structures, of which a range
   needs a third. One that reads only those lines might gain 3. A dense state would gain no more, since it touches the same number of lines.
 - That the replica suffers most from cold caches. With the evicting process its path per range took 12% longer, and the own chain, the API and the socket writes 33%. Those run a long code path once per wake-up.
 - That a library's assembly would multiply twice as fast. On a quiet core it is as fast as the compiled Go. It gains only where the core is shared.

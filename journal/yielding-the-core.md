@@ -35,7 +35,7 @@ Acknowledgement p50 / p90 in ms, one organization of `steady-165.json` at speed 
 | `sched_yield` also after each step of a loop | 3.4 / 5.9 | 3.7 / 6.0 | | |
 | **A wait postpones the next yield only beyond 2 ms, and a quarter of the time** | | | 3.5 / 5.7 | 3.5 / 5.6 |
 
-On 21 VMs, alternately, with the [savings of CPU time](cold-caches.md) and before the last row:
+On 21 VMs, alternately, with the [savings of CPU time](cold-caches.md) and before the last row and the pause below:
 
 | | Acknowledgement p50 / p99, ms | Median node's visibility p50 / p99 | Withheld from the median VM, ms/s |
 |---|---|---|---|
@@ -49,7 +49,9 @@ The hosts were kinder to the second row, so the gain there is 1 to 2 ms at the m
 
 - **Parking at every yield cost 5 to 14 ms of CPU time per second** at 100 to 150 µs. One `ppoll` of the runtime's epoll descriptor now says whether that is needed, which left about 1 in two runs, within their noise of 5. The
   runtime does not name that descriptor, so it is found in `/proc`. Without it every yield parks.
-- **Beside a process that never sleeps, a tick gets 0.38 of the core instead of half**, in a program with the same rule. The kernel makes a yielding thread forfeit its slice. A node yields no longer from a processing delay of 50 ms, except between signatures, and never with two Ps.
+- **Beside a process that never sleeps, the first version was worse than none.** Each yield gave that process a time slice, and the kernel does not make up for it. So after a yield of 2 ms the node keeps the core for 200 ms.
+  With such a process on each node's core, the median acknowledgement took 6.5 and 6.5 ms without `sched_yield`, 11.1 and 10.8 with it, and 5.9 and 6.6 with the pause. Beside the tunnel the pause changed nothing (2.6 ms).
+- A node does not yield from a processing delay of 50 ms, except between signatures, and never with two Ps.
 
 ## Wrong guess
 
@@ -57,4 +59,4 @@ That the node's own loop delayed the appends. Yields to goroutines alone gain al
 
 ## What remains
 
-A tenth of the appends took under 2.1 ms here, which is the path without any wait. The longest stretches without a yield are the reference index's, a pwrite of the own log, and the collector's sweep; none has a tenth of the total.
+A tenth of the appends took under 2.1 ms here, which is the path without any wait. Before the last row, the stretches of over 400 µs without a yield were spread: the signatures and the reference index had about a seventh each.

@@ -31,13 +31,21 @@ const (
 	freeWaitDivisor = 4
 )
 
+// After a yield of the core that takes minTimeSlice, the core counts as contended for contentionDuration.
+const (
+	minTimeSlice       = 2 * time.Millisecond
+	contentionDuration = 200 * time.Millisecond
+)
+
 var (
 	isEnabled atomic.Bool
 	startedAt = time.Now()
 	// dueAt is the time since startedAt before which no goroutine yields.
 	dueAt atomic.Int64
 	// refilledAt is the time since startedAt from which all of freeWaitBurst is available again.
-	refilledAt        atomic.Int64
+	refilledAt atomic.Int64
+	// contendedUntil is a time since startedAt too.
+	contendedUntil    atomic.Int64
 	getWaiter         = sync.OnceValue(newWaiter)
 	getReadinessCheck = sync.OnceValue(newReadinessCheck)
 )
@@ -58,7 +66,7 @@ func ToPoller() {
 	wait, isReady := getWaiter(), getReadinessCheck()
 	end := start
 	for round, hasWaited := 0, true; hasWaited && round < maxRoundCount && end-start < maxRepeatedWait; round++ {
-		yieldCore()
+		yieldUnlessContended(yieldCore, end)
 		if hasWaited = isReady(); hasWaited {
 			wait()
 		}
@@ -66,6 +74,18 @@ func ToPoller() {
 		end = time.Since(startedAt)
 	}
 	dueAt.Store(int64(end + computeInterval(start, end)))
+}
+
+// yieldUnlessContended keeps the core while a thread that never sleeps shares it. Each yield would give that thread
+// a time slice, and the kernel would not make up for it.
+func yieldUnlessContended(yieldCore func(), now time.Duration) {
+	if now < time.Duration(contendedUntil.Load()) {
+		return
+	}
+	yieldCore()
+	if end := time.Since(startedAt); end-now >= minTimeSlice {
+		contendedUntil.Store(int64(end + contentionDuration))
+	}
 }
 
 // computeInterval returns the time from a yield that has lasted from start to end until the next. Goroutines and threads

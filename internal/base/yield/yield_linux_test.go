@@ -89,6 +89,24 @@ func TestOnlyOccasionalWaitsAreFree(t *testing.T) {
 	}
 }
 
+func TestCoreIsKeptAfterAYieldThatTookATimeSlice(t *testing.T) {
+	defer contendedUntil.Store(0)
+	contendedUntil.Store(0)
+	yieldCount := 0
+	yieldSlowly := func() {
+		yieldCount++
+		time.Sleep(minTimeSlice)
+	}
+	start := time.Since(startedAt)
+	yieldUnlessContended(yieldSlowly, start)
+	if yieldUnlessContended(yieldSlowly, start+contentionDuration); yieldCount != 1 {
+		t.Errorf("%d yields within contentionDuration, expected 1", yieldCount)
+	}
+	if yieldUnlessContended(yieldSlowly, time.Since(startedAt)+contentionDuration); yieldCount != 2 {
+		t.Errorf("%d yields after contentionDuration, expected 2", yieldCount)
+	}
+}
+
 func BenchmarkToPoller(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	SetEnabled(true)
