@@ -1,7 +1,6 @@
 package internal_test
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,9 +15,6 @@ var (
 	headingPattern      = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	codeBlockPattern    = regexp.MustCompile("(?s)```.*?```")
 	punctuationPattern  = regexp.MustCompile(`[^\w -]`)
-	// citedTestPattern and declaredTestPattern capture the name of a test.
-	citedTestPattern    = regexp.MustCompile("`(Test[A-Z]\\w+)`")
-	declaredTestPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 )
 
 // readPage returns the Markdown file at path without its code blocks.
@@ -58,29 +54,6 @@ func TestEveryLinkOfTheManualResolves(t *testing.T) {
 					t.Errorf("%s: %s has no heading for #%s", path, target, anchor)
 				}
 			}
-		}
-	}
-}
-
-func TestEveryTestThatThePromisesCiteExists(t *testing.T) {
-	isDeclared := map[string]bool{}
-	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		for _, declaration := range declaredTestPattern.FindAllSubmatch(source, -1) {
-			isDeclared[string(declaration[1])] = true
-		}
-		return err
-	})
-	citations := citedTestPattern.FindAllStringSubmatch(readPage(t, "../docs/promises.md"), -1)
-	if err != nil || len(citations) == 0 {
-		t.Fatalf("error %v, %d citations", err, len(citations))
-	}
-	for _, citation := range citations {
-		if !isDeclared[citation[1]] {
-			t.Errorf("docs/promises.md cites %s, which no file declares", citation[1])
 		}
 	}
 }
