@@ -25,6 +25,7 @@ func (w *Workload) Audit(ctx context.Context, timeout time.Duration) {
 	defer w.Stop()
 	w.stopWriting()
 	w.waitOrStop(&w.writers, timeout)
+	w.finishTrades(ctx, timeout)
 	w.Client.Trace.Add(trace.Event{Method: trace.MethodLoadEnd})
 	heads := w.waitForConvergence(ctx, timeout)
 	w.mutex.Lock()
@@ -32,6 +33,7 @@ func (w *Workload) Audit(ctx context.Context, timeout time.Duration) {
 	w.mutex.Unlock()
 	w.waitOrStop(&w.followers, timeout)
 	w.Stop()
+	w.openTradeProposals(ctx, timeout)
 
 	var group sync.WaitGroup
 	for _, node := range w.Client.ListNodes() {
@@ -124,6 +126,11 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	}
 	listDecisions("decisions")
 	listDecisions("open", trace.DecisionPending, trace.DecisionApproved, trace.DecisionRejected)
+	inboxQuery := trace.DecisionQuery{Filter: trace.DecisionFilter{Kind: w.setup.GetTradeKind()}, Limit: 10}
+	for page := (trace.InboxPage{HasMore: len(w.tradeLog.trades) > 0}); page.HasMore; inboxQuery.Cursor = page.Cursor {
+		page = trace.InboxPage{}
+		call("ListInbox", "audit", inboxQuery, &page)
+	}
 	var group errgroup.Group
 	group.SetLimit(auditCallsPerNode)
 	for _, d := range w.decisions {

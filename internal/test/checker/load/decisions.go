@@ -175,10 +175,9 @@ func (a *actor) closeDecision(ctx context.Context, d decision) (verdict string, 
 	return verdict, a.sendVerdict(ctx, d, verdict, a.newDecisionRecord())
 }
 
-// followDecisions reads all changes with one cursor, which it moves between nodes.
+// followDecisions reads all changes that query selects with one cursor, which it moves between nodes.
 // Once the network has converged, it returns at the first heartbeat.
-func (a *actor) followDecisions(ctx context.Context) {
-	var query trace.DecisionQuery
+func (a *actor) followDecisions(ctx context.Context, query trace.DecisionQuery) {
 	for isDone := false; !isDone && Sleep(ctx, retryInterval/5); {
 		a.mutex.Lock()
 		hasConverged := a.finalHeads != nil
@@ -190,9 +189,14 @@ func (a *actor) followDecisions(ctx context.Context) {
 		callContext, cancel := context.WithTimeout(ctx, timeout)
 		event := a.newEvent("WatchDecisions")
 		event.Session = a.name
+		query.AcceptCursorSuffix = !a.setup.HasPreviousRelease && a.random.IntN(4) > 0
 		var previousTime time.Time
 		callStream(callContext, a.Client, event, query, func(page *trace.DecisionPage) bool {
-			query.Cursor = page.Cursor
+			if page.CursorSuffix == "" {
+				query.Cursor = page.Cursor
+			}
+			query.Cursor += page.CursorSuffix
+			a.addTradeChanges(page.Changes)
 			isDone = len(page.Changes) == 0 && !previousTime.IsZero() && time.Since(previousTime) > heartbeatSilence
 			previousTime = time.Now()
 			return !isDone

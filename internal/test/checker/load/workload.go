@@ -31,15 +31,16 @@ type Workload struct {
 	operations *semaphore.Weighted
 
 	mutex           sync.Mutex
-	acknowledged    [][]spec.ID            // By organization.
-	observed        [][]spec.ID            // By organization: blocks that one of its nodes has exposed.
-	proposals       []trace.Proposal       // Those on which a verdict was attempted.
-	answered        [][]trace.Proposal     // The same, by the answering organization.
-	decisions       []decision             // Proposals with a rule.
-	decisionRecords [][]spec.ID            // By organization: their acknowledged records.
-	replays         [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
-	erased          map[spec.ID]int        // Counts the valid erasures that were sent for a record.
-	secrets         map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
+	acknowledged    [][]spec.ID           // By organization.
+	observed        [][]spec.ID           // By organization: blocks that one of its nodes has exposed.
+	proposals       []trace.Proposal      // Those on which a verdict was attempted.
+	answered        [][]trace.Proposal    // The same, by the answering organization.
+	decisions       []decision            // Proposals with a rule.
+	decisionRecords [][]spec.ID           // By organization: their acknowledged records.
+	replays         [][]trace.Record      // By organization: acknowledged requests that the audit repeats.
+	erased          map[spec.ID]int       // Counts the valid erasures that were sent for a record.
+	secrets         map[spec.Hash]spec.ID // Salts and content prefixes, with their record.
+	tradeLog        tradeLog
 	finalHeads      map[spec.Member]uint64 // Nil until the network has converged.
 }
 
@@ -50,7 +51,9 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		answered: make([][]trace.Proposal, len(setup.Members)), decisionRecords: make([][]spec.ID, len(setup.Members)),
 		acknowledged: make([][]spec.ID, len(setup.Members)), observed: make([][]spec.ID, len(setup.Members)),
 		replays: make([][]trace.Record, len(setup.Members)), erased: map[spec.ID]int{}, secrets: map[spec.Hash]spec.ID{},
+		tradeLog: tradeLog{map[string]trade{}, map[spec.ID]string{}},
 	}
+	hasInboxes := w.enableInboxes(ctx)
 	// Operations in progress outlive writeContext, so that each write has a known outcome.
 	readContext, stopReading := context.WithCancel(ctx)
 	writeContext, stopWriting := context.WithCancel(ctx)
@@ -95,7 +98,13 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		repeat(organization, time.Second, (*actor).exportPeriod)
 		repeat(organization, retryInterval, (*actor).watchFrontier)
 		decisionWatcher := w.newActor(organization)
-		w.followers.Go(func() { decisionWatcher.followDecisions(readContext) })
+		w.followers.Go(func() { decisionWatcher.followDecisions(readContext, trace.DecisionQuery{}) })
+		if hasInboxes {
+			repeat(organization, 500*time.Millisecond, (*actor).runTrade)
+			tradeWatcher := w.newActor(organization)
+			query := trace.DecisionQuery{Filter: trace.DecisionFilter{Kind: setup.GetTradeKind()}, IncludeTerms: true}
+			w.followers.Go(func() { tradeWatcher.followDecisions(readContext, query) })
+		}
 		oneCreator := trace.Filter{Creators: []spec.Member{setup.Members[(organization+1)%len(setup.Members)]}}
 		follow := func(query trace.Query, watchShare float64) {
 			a := w.newActor(organization)

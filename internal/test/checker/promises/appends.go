@@ -205,7 +205,8 @@ func (c *checker) checkAppends() {
 		isUnconfirmed := len(header.Tags) == 1 && c.unconfirmedTags[header.Tags[0]]
 		c.assert(
 			Idempotency,
-			header.Empty || c.records[id] != nil || c.importRecords[id] || isUnconfirmed,
+			header.Empty || c.records[id] != nil || c.importRecords[id] || isUnconfirmed ||
+				c.tradeRecords[id] || header.IsInboxKey(),
 			"%s has a record but no receipt: it repeats an append or comes from a refused one",
 			id,
 		)

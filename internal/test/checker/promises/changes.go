@@ -10,6 +10,7 @@ import (
 
 // watchedDecision is what one cursor of WatchDecisions has shown of a decision.
 type watchedDecision struct {
+	record  spec.ID
 	state   string
 	answers []trace.MemberVerdict
 }
@@ -17,6 +18,7 @@ type watchedDecision struct {
 // decisionWatch is the state of one cursor of WatchDecisions.
 type decisionWatch struct {
 	organization  int
+	hasOnlyTrades bool
 	decisions     map[spec.ID]*watchedDecision
 	erasedRecords map[spec.ID]bool
 }
@@ -29,10 +31,12 @@ type decisionList struct {
 }
 
 // addChanges checks that a cursor gets each change once, and that the changes of a decision continue each other.
-func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, page trace.DecisionPage) error {
+func (c *checker) addChanges(at call, event trace.Event, query trace.DecisionQuery, page trace.DecisionPage) error {
 	watch := c.watches[event.Session]
 	if watch == nil {
-		watch = &decisionWatch{at.node.Organization, map[spec.ID]*watchedDecision{}, map[spec.ID]bool{}}
+		watch = &decisionWatch{
+			at.node.Organization, query.Filter.Kind != "", map[spec.ID]*watchedDecision{}, map[spec.ID]bool{},
+		}
 		c.watches[event.Session] = watch
 	}
 	for _, change := range page.Changes {
@@ -63,13 +67,19 @@ func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, 
 func (c *checker) addChange(at call, watch *decisionWatch, change trace.Change) {
 	id, state := change.Decision.ID, change.Decision.State
 	watched := watch.decisions[id]
+	if change.Decision.Kind == c.setup.GetTradeKind() {
+		c.tradeRecords[id], c.tradeRecords[change.Decision.RecordID] = true, true
+		if watched != nil && c.mayBeLost(watched.record, at.end) {
+			return // Its import may repeat the changes.
+		}
+	}
 	isAdded := change.Kind == trace.ChangeAdded
 	if !c.assert(Changes, isAdded == (watched == nil), "%s has %s for %s, whose addition it had shown: %t",
 		at, change.Kind, id, watched != nil) {
 		return
 	}
 	if isAdded {
-		watched = &watchedDecision{state: change.PreviousState}
+		watched = &watchedDecision{record: change.Decision.RecordID, state: change.PreviousState}
 		watch.decisions[id] = watched
 	}
 	c.assert(Changes, change.PreviousState == watched.state, "%s changes %s from %s to %s, but its last state was %s",
@@ -141,7 +151,11 @@ func (c *checker) isIntact(record spec.ID) bool {
 func (c *checker) checkFinalDecisions() {
 	for name, watch := range c.watches {
 		for _, d := range c.decisions {
-			c.checkWatchedDecision(name, watch, d)
+			if watch.hasOnlyTrades && !d.isTrade {
+				c.assert(Changes, watch.decisions[d.id] == nil, "session %s has %s, which is of another kind", name, d.id)
+			} else {
+				c.checkWatchedDecision(name, watch, d)
+			}
 		}
 	}
 	for name, list := range c.lists {
@@ -154,7 +168,8 @@ func (c *checker) checkFinalDecisions() {
 			state := c.getFinalState(d)
 			isSelected := isKept && !isErased && (list.states == nil || slices.Contains(list.states, state))
 			if listed, ok := list.decisions[d.id]; ok {
-				c.assert(Decisions, isSelected && listed.State == state && listed.RecordID == record,
+				hasRecord := listed.RecordID == record || d.isTrade && !c.isIntact(record)
+				c.assert(Decisions, isSelected && listed.State == state && hasRecord,
 					"session %s lists %s as %s in %s, expected %s in %s; erased: %t",
 					name, d.id, listed.State, listed.RecordID, state, record, isErased)
 			} else if isSelected {

@@ -54,6 +54,7 @@ const (
 	Quota        Check = "quota"
 	Decisions    Check = "decisions"
 	Changes      Check = "changes"
+	Trades       Check = "trades"
 	ErrorCodes   Check = "error-codes"
 	Recovery     Check = "recovery"
 )
@@ -94,6 +95,7 @@ var Checks = []Check{
 	Quota,
 	Decisions,
 	Changes,
+	Trades,
 	ErrorCodes,
 	Recovery,
 }
@@ -168,6 +170,7 @@ type checker struct {
 	evidenceState
 	revocationState
 	decisionState
+	tradeState
 	periodState
 	rotations []rotation
 }
@@ -184,6 +187,7 @@ func newChecker() *checker {
 		evidenceState:   newEvidenceState(),
 		revocationState: newRevocationState(),
 		decisionState:   newDecisionState(),
+		tradeState:      newTradeState(),
 		graphState:      newGraphState(),
 		exposureState:   newExposureState(),
 		appendState:     newAppendState(),
@@ -213,6 +217,7 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 	}
 	c.checkGraph()
 	c.deriveVerdicts()
+	c.checkTrades()
 	c.checkAppends()
 	c.checkRotations()
 	c.checkCommits()
@@ -256,6 +261,7 @@ var expectedCodes = map[string][]string{
 	"ExportPeriod":   {"failed_precondition"},
 	"Disclose":       {"failed_precondition"},
 	"Erase":          {"failed_precondition"},
+	"EnableInbox":    {"failed_precondition"}, // Before the upgrade is finalized.
 }
 
 // dispatch decodes the request and the response of event, and passes them to handle. The response of a failed call is
@@ -293,7 +299,7 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addSetup)
 	case trace.MethodFault:
 		c.report.FaultCount++
-	case trace.MethodStep:
+	case trace.MethodStep, "EnableInbox":
 	case trace.MethodStart:
 		c.addStart(event)
 	case trace.MethodSuspend:
@@ -352,6 +358,12 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addDecisionList)
 	case "WatchDecisions":
 		return dispatch(event, c.addChanges)
+	case "SubmitTrade":
+		return dispatch(event, c.addTradeAnswer)
+	case "OpenProposal":
+		return dispatch(event, c.addOpenedProposal)
+	case "ListInbox":
+		return dispatch(event, c.addInboxPage)
 	case "GetContent":
 		return dispatch(event, c.addContent)
 	case "Disclose":

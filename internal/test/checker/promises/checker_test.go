@@ -19,6 +19,8 @@ const (
 	// forkFixturePath has equivocate. To be small, it keeps only the calls for evidence and for single decisions,
 	// and the audit's full listings.
 	forkFixturePath = "testdata/forks.jsonl.zst"
+	// tradeFixturePath has kill-one for 8 s. It keeps only the calls of the inbox, and one node's full listing.
+	tradeFixturePath = "testdata/trades.jsonl.zst"
 )
 
 // fixture is a copy of a recorded trace.
@@ -517,8 +519,9 @@ func TestEachCheckFailsOnMutatedTrace(t *testing.T) {
 	// No fixture is as large as a quota, so TestChainBeyondTheQuotaFails covers that check.
 	untested := slices.DeleteFunc(slices.Clone(Checks), func(check Check) bool { return check == Quota })
 	for path, tests := range map[string][]traceMutation{
-		fixturePath:     slices.Concat(traceMutations, faultMutations, decisionMutations, operationMutations),
-		forkFixturePath: slices.Concat(forkMutations, revocationMutations),
+		fixturePath:      slices.Concat(traceMutations, faultMutations, decisionMutations, operationMutations),
+		forkFixturePath:  slices.Concat(forkMutations, revocationMutations),
+		tradeFixturePath: tradeMutations,
 	} {
 		original := readFixture(t, path)
 		for _, test := range tests {

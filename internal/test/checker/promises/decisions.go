@@ -19,6 +19,8 @@ type decision struct {
 	requiredApprovals int
 	// isProposed means that its creator recorded it as a proposal, and so keeps it.
 	isProposed bool
+	// isTrade means that a member imports it by itself once a restore has lost the record that kept it.
+	isTrade bool
 	// imports holds each importing member's record.
 	imports map[spec.Member]spec.ID
 	// verdicts holds the blocks that give one. It is derived from the headers, once the trace is complete.

@@ -141,6 +141,9 @@ func (c *checker) checkExportedRecords(
 			continue
 		}
 		expected := parts
+		if attested[id].IsInboxKey() {
+			expected.Payload = false
+		}
 		if c.mayBeLost(id, at.end) && opened[id] == (trace.Parts{}) {
 			continue
 		}
@@ -171,7 +174,8 @@ func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) boo
 	record, _ := d.getKeepingRecord(c.getMember(at.node))
 	erased, isErased := c.erasedBy[record]
 	isClaimed := func(entry verdict) bool { return slices.Contains(claimed, entry.id) }
-	return slices.ContainsFunc(d.verdicts, isClaimed) && slices.Contains(claimed, record) &&
+	mayBeImported := d.isTrade && c.mayBeLost(record, at.end)
+	return slices.ContainsFunc(d.verdicts, isClaimed) && (slices.Contains(claimed, record) || mayBeImported) &&
 		(!isErased || erased > at.start)
 }
 

@@ -157,6 +157,9 @@ func (h *Header) GetReferences() []ID {
 	return references
 }
 
+// IsInboxKey reports whether the block publishes an inbox key.
+func (h *Header) IsInboxKey() bool { return len(h.Tags) == 2 && h.Tags[0] == computeHash("inbox-key") }
+
 func decodeHex(destination []byte, text string) error {
 	if len(text) != 2*len(destination) {
 		return fmt.Errorf("%q has %d digits, expected %d", text, len(text), 2*len(destination))

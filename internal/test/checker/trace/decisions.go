@@ -96,6 +96,7 @@ type Decision struct {
 	Rule     *Rule           `json:"rule"`
 	Verdicts []MemberVerdict `json:"verdicts"`
 	RecordID spec.ID         `json:"record_id"`
+	Kind     string          `json:"kind,omitempty"`
 }
 
 // DecisionResult is the response of GetDecision and ImportDecision.
@@ -108,11 +109,15 @@ type DecisionQuery struct {
 	Filter DecisionFilter `json:"filter"`
 	Cursor string         `json:"cursor,omitempty"`
 	Limit  int            `json:"limit,omitempty"`
+	// These are only for a watch.
+	IncludeTerms       bool `json:"include_terms,omitempty"`
+	AcceptCursorSuffix bool `json:"accept_cursor_suffix,omitempty"`
 }
 
 // DecisionFilter selects decisions.
 type DecisionFilter struct {
 	States []string `json:"states,omitempty"`
+	Kind   string   `json:"kind,omitempty"`
 }
 
 // Change is one change of a decision.
@@ -121,12 +126,14 @@ type Change struct {
 	Decision      Decision       `json:"decision"`
 	Verdict       *MemberVerdict `json:"verdict"`
 	PreviousState string         `json:"previous_state"`
+	Trade         *TradeLabel    `json:"trade,omitempty"`
 }
 
 // DecisionPage is a response of ListDecisions or WatchDecisions.
 type DecisionPage struct {
-	Decisions []Decision `json:"decisions"`
-	Changes   []Change   `json:"changes"`
-	Cursor    string     `json:"cursor"`
-	HasMore   bool       `json:"has_more"`
+	Decisions    []Decision `json:"decisions"`
+	Changes      []Change   `json:"changes"`
+	Cursor       string     `json:"cursor"`
+	HasMore      bool       `json:"has_more"`
+	CursorSuffix string     `json:"cursor_suffix,omitempty"`
 }
