@@ -195,3 +195,14 @@ func TestPacksGrowWhileATailingNodeStoresNone(t *testing.T) {
 		t.Errorf("a stall of 2 s took %d signatures, expected at most %d", count, limit)
 	}
 }
+
+func TestEmptyTickAfterAStallDoesNotEndContinuousTicks(t *testing.T) {
+	const interval, elapsed = 20 * time.Millisecond, 120 * time.Millisecond
+	for _, lateness := range []time.Duration{0, elapsed - interval} {
+		ticks := ticker{pacing: &pacing{}, rangesAt: time.Unix(1, 0), lateness: lateness}
+		ticks.isContinuous = true
+		if ticks.recordActivity(false, interval, ticks.rangesAt.Add(elapsed)); ticks.isContinuous != (lateness > 0) {
+			t.Errorf("isContinuous is %t after a tick that was %v late", ticks.isContinuous, lateness)
+		}
+	}
+}
