@@ -79,6 +79,18 @@ its own slowest node does. So it favors the product:
 The other changes do not favor it. Creators now add tips in every 100 ms with a block, which is more than before.
 Separately, `lacebench` gives unpinned nodes `GOMAXPROCS=1` instead of 2 once they outnumber the cores, which selects the one-thread mode.
 
+### Since `009f6e02`
+
+A model that had written none of the changes read them. A new `sequencer/erasure_test.go` had replaced the file of that name, and so six tests of P5, which are back and pass.
+`TestRateOfRangesGrowsOnlyWithTheCarriedRate` had 30 steps instead of 20 without need. `TestNoCallApprovesADuplicateAfterARestore` makes its duplicate earlier, and asserts
+the same; the guard that went with its change left [a gap](bugs/1000-lost-proposal-is-committed-beside-a-duplicate.md). The tests of pointers, of the pointer checker's timer and of the field arithmetic follow their code, and are as strict.
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| The reproduction of [128](bugs/128-archive-outage-blocks-decisions.md) | The archive goes away right after a segment has left | 65 s later | It runs with a window of 4 MiB. The default of 12 GiB holds far more than the minute between two saves, so no user of the mover loses that promise. The small window has an expected-failure test |
+| Workloads with `batch_size` | One call and goroutine per record | One `BatchAppend` per arrival | The generator starved its own link proxy. The nodes get the same records in fewer calls, so earlier figures of those workloads do not compare |
+| The benchmark's simulated members | Take a real organization's chain from its primary link at any distance | Up to a distance of 1 s | A real peer moves to a standby link when that node [tails](tailing.md) |
+
 ## Tests that passed without their fix
 
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have

@@ -154,7 +154,7 @@ func TestRateOfRangesGrowsOnlyWithTheCarriedRate(t *testing.T) {
 	if advance(); control.rangeRate != baseRangeRate {
 		t.Errorf("an idle node takes %d ranges per second, expected %d", control.rangeRate, baseRangeRate)
 	}
-	for range 30 {
+	for range 20 {
 		carriedRate = control.rangeRate
 		advance()
 	}
