@@ -11,12 +11,13 @@ const maxIdleTime = 3 * 24 * time.Hour
 // ListBlockingNotes returns the codes of the notes because of which the valid bundle does not establish its claim.
 func (r *Report) ListBlockingNotes() []NoteCode {
 	if r.Decision == nil || r.Decision.Commit == nil {
-		return selectCodes(r.Notes, map[NoteCode]bool{NoteCreatorRevoked: true})
+		return selectCodes(r.Notes, map[NoteCode]bool{NoteCreatorRevoked: true, NoteOutcomeUnproved: true})
 	}
 	return selectCodes(r.Notes, map[NoteCode]bool{
-		NoteVotesMissing:   true,
-		NoteCommitUnproved: r.Decision.Commit.MeetsRule != nil,
-		NoteCreatorRevoked: r.Decision.HasRevokedCommitSigner(),
+		NoteVotesMissing:    true,
+		NoteOutcomeUnproved: true,
+		NoteCommitUnproved:  r.Decision.Commit.MeetsRule != nil,
+		NoteCreatorRevoked:  r.Decision.HasRevokedCommitSigner(),
 	})
 }
 

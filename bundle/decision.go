@@ -34,8 +34,12 @@ func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, 
 	proposer, _ := e.members.Member(id.Creator)
 	outcome := proposal.Evaluate(answers, proposer.Revocation != nil)
 	if proposal.HasNotaries() {
-		outcome = proposal.EvaluateVotes(answers, e.countVotes(proposal, answers))
+		tally := e.countVotes(proposal, answers)
+		outcome = proposal.EvaluateVotes(answers, tally)
 		notes.addIf(!outcome.IsFinal(), NoteVotesMissing, id)
+		// One dishonest notary can have voted in an omitted stamp, and the proposer can have closed in an omitted block.
+		isUnanimous := len(tally.Votes)+tally.BarredCount == len(proposal.Rule.Notaries)
+		notes.addIf(outcome.IsFinal() && (!isUnanimous || e.hasGapBefore(outcome.Closing.Block, id)), NoteOutcomeUnproved, id)
 	}
 	report.State = outcome.State.String()
 	hasAnswered := map[block.MemberID]bool{}

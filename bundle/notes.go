@@ -39,6 +39,7 @@ const (
 	NoteMissingVerdict   NoteCode = "missing_verdict"
 	NoteNoClosing        NoteCode = "no_closing"
 	NoteNoRule           NoteCode = "no_rule"
+	NoteOutcomeUnproved  NoteCode = "outcome_unproved"
 	NoteOutsidePeriod    NoteCode = "outside_period"
 	NotePayloadUnopened  NoteCode = "payload_unopened"
 	NoteRepeatedVerdict  NoteCode = "repeated_verdict"
@@ -65,6 +66,7 @@ var noteDescriptions = map[NoteCode]string{
 	NoteMissingVerdict:   "a party's verdict is missing: none was given, or it was left out",
 	NoteNoClosing:        "no commit, cancellation or supersession: none was signed, or it was left out",
 	NoteNoRule:           "the proposal names no parties, so any member's verdict may have been left out",
+	NoteOutcomeUnproved:  "OUTCOME NOT PROVED: a notary's vote or a block of the proposer is left out, and could change it",
 	NoteOutsidePeriod:    "out of order and not counted: the time is outside the period",
 	NotePayloadUnopened:  "payload not opened",
 	NoteRepeatedVerdict:  "a further verdict of one member on one proposal",

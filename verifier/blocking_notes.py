@@ -8,7 +8,7 @@ MAX_IDLE_MICROSECONDS = 3 * 24 * 3600 * 10**6
 
 def has_blocking_note(report: Report) -> bool:
     codes = {note["code"] for note in report.get("notes", [])}
-    if codes & {"withheld", "undated"}:
+    if codes & {"withheld", "undated", "outcome_unproved"}:
         return True
     if commit := report.get("decision", {}).get("commit"):
         signed_ids = [commit["id"], *commit["approvals"]]

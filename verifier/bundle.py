@@ -31,6 +31,7 @@ from decisions import (
     decode_envelope,
     derive_state,
     derive_voted_state,
+    list_votes,
     open_proposal,
 )
 from notes import NO_REQUIREMENT, Notes, Report, Requirement
@@ -202,7 +203,7 @@ class AttestedBlocks:
 
     def has_gap_before(self, answer_id: BlockID, proposal_id: BlockID) -> bool:
         creator = answer_id.creator
-        start = proposal_id.sequence if creator == proposal_id.creator else 1
+        start = proposal_id.sequence if creator == proposal_id.creator and proposal_id < answer_id else 1
         positions = ((creator, sequence) for sequence in range(start, answer_id.sequence))
         return any(self.ids_by_position.get(position) not in self.blocks for position in positions)
 
@@ -288,8 +289,12 @@ class AttestedBlocks:
                     for block_id, verdict in answers.items()
                     for stamp in find_covers(stamps, self.blocks, block_id)
                 ]
-                report["state"] = derive_voted_state(rule, answers, covers, self.roster)
-                notes.add_codes(decision.id, votes_missing=report["state"] not in CLOSED_STATES.values())
+                votes = list_votes(rule, covers, self.roster)
+                report["state"] = derive_voted_state(rule, answers, votes, self.roster)
+                is_closed = report["state"] in CLOSED_STATES.values()
+                closings = [block_id for block_id in answers if block_id.creator == decision.id.creator]
+                is_complete = all(votes) and not any(self.has_gap_before(closing, decision.id) for closing in closings)
+                notes.add_codes(decision.id, votes_missing=not is_closed, outcome_unproved=is_closed and not is_complete)
             if proposal.trade:
                 report["trade"] = proposal.trade._asdict()
             answered = {block_id.creator for block_id in answers}

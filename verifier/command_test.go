@@ -55,6 +55,7 @@ func TestExitCodeShowsAnUnestablishedClaim(t *testing.T) {
 		"bundles/rule-commit-before-approval.json": 3, "notes/approval-left-out.json": 3,
 		"notes/commit-terms-left-out.json": 3, "audits/cut-at-wrong-clock": 3,
 		"votes/committed.json": 0, "votes/late-commit.json": 3, "votes/revoked-notary.json": 3, "votes/open.json": 0,
+		"votes/omitted-cancellation.json": 3, "votes/omitted-cancellation-on-fork.json": 3, "votes/omitted-cutoff.json": 3,
 	} {
 		if code := runBothVerifiers(t, filepath.Join(vectorDirectory, name)); code != expected {
 			t.Errorf("%s has exit code %d, expected %d", name, code, expected)

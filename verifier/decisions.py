@@ -162,12 +162,18 @@ def derive_vote(rule: Rule, covers: list[tuple[Stamp, str]]) -> str | None:
     return None
 
 
-def derive_voted_state(rule: Rule, answers: dict[BlockID, str], covers: list[tuple[Stamp, str]], roster: Roster) -> str:
-    """Return the state under a rule with notaries. covers has no stamp of a revoked member."""
-    votes = [derive_vote(rule, [each for each in covers if each[0].id.creator == notary]) for notary in rule.notaries]
-    revoked_count = sum(
-        notary in roster.members and roster.members[notary].last_good_block is not None for notary in rule.notaries
-    )
+def list_votes(rule: Rule, covers: list[tuple[Stamp, str]], roster: Roster) -> list[str | None]:
+    """Return the vote, or None, of each notary that is not revoked."""
+    return [
+        derive_vote(rule, [each for each in covers if each[0].id.creator == notary])
+        for notary in rule.notaries
+        if notary not in roster.members or roster.members[notary].last_good_block is None
+    ]
+
+
+def derive_voted_state(rule: Rule, answers: dict[BlockID, str], votes: list[str | None], roster: Roster) -> str:
+    """Return the state under a rule with notaries, given the result of list_votes."""
+    revoked_count = len(rule.notaries) - len(votes)
     majority = len(rule.notaries) // 2 + 1
     for state in CLOSED_STATES.values():
         if votes.count(state) >= majority:

@@ -22,6 +22,8 @@ const (
 	// The stamps of a new block arrive within usualStampDelay, even at the peak. An export waits for up to maxStampWait.
 	usualStampDelay, maxStampWait = 2500 * time.Millisecond, 5 * time.Second
 	stampPollInterval             = 50 * time.Millisecond
+	// maxLinkedBlockCount limits the blocks that link one to its stamp, or a proposal to its closing block.
+	maxLinkedBlockCount = lacev1.MaxExportBlocks / 2
 )
 
 // parseDating reads the fields of a request that ask for stamps.
@@ -52,10 +54,11 @@ func (e *exporter) addDateProof(ctx context.Context, target feed.Block, ranges *
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"no stamp of a selected notary in good standing covers block %s within %d blocks of its chain; "+
-			"for an older one, date an interval that ends later", target.ID, lacev1.MaxExportBlocks/2)
+			"for an older one, date an interval that ends later", target.ID, maxLinkedBlockCount)
 }
 
-// addVotes adds the stamps of the closing block and the approvals, if the notaries have voted for that closing.
+// addVotes adds the stamps of the closing block and the approvals, if the notaries have voted for that closing. It also adds
+// the proposer's blocks before the closing one, which show that it is the first.
 func (e *exporter) addVotes(
 	ctx context.Context,
 	current *decisions.Decision,
@@ -65,25 +68,47 @@ func (e *exporter) addVotes(
 	if !current.HasNotaries() || !current.IsFinal() || current.State == decision.Expired {
 		return nil
 	}
+	closing := current.Closing.Block
+	if isInBundle[closing] && closing.Sequence <= current.ID.Sequence+maxLinkedBlockCount {
+		if _, err := ranges.addSuccessors(current.ID, closing); err != nil {
+			return err
+		}
+	}
 	for _, answer := range current.Answers {
-		isNeeded := answer.Block == current.Closing.Block ||
-			answer.Verdict == block.VerdictApprove && current.State == decision.Committed
+		isNeeded := answer.Block == closing || answer.Verdict == block.VerdictApprove && current.State == decision.Committed
 		if !isNeeded || !isInBundle[answer.Block] {
 			continue
 		}
-		target, err := e.decisions.LoadProposal(answer.Block)
-		if err != nil {
-			return err
-		}
-		covers, err := e.stamps.FindNearest(ctx, e.newStampQuery(target, current.Rule.Notaries))
+		covers, err := e.waitForVotes(ctx, answer.Block, current.Rule)
 		if err == nil {
-			_, err = ranges.addCovers(target.ID, covers)
+			_, err = ranges.addCovers(answer.Block, covers)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitForVotes returns the timely stamps of an answer. A majority closes the decision before the other notaries have
+// stamped it, but a proof needs all.
+func (e *exporter) waitForVotes(ctx context.Context, answer block.ID, rule *decision.Rule) ([]stamps.Cover, error) {
+	target, err := e.decisions.LoadProposal(answer)
+	if err != nil {
+		return nil, err
+	}
+	query := e.newStampQuery(target, rule.Notaries)
+	query.ExpectedCount = len(slices.DeleteFunc(slices.Clone(rule.Notaries), e.Replica.IsBarred))
+	query.RequiredCount = query.ExpectedCount
+	for age := max(time.Since(target.ExposedAt), 0); ; age += stampPollInterval {
+		covers, err := e.stamps.FindNearest(ctx, query)
+		if err != nil || len(covers) == query.ExpectedCount || age >= maxStampWait {
+			return slices.DeleteFunc(covers, func(cover stamps.Cover) bool { return cover.Minute >= rule.GetDeadlineMinute() }), err
+		}
+		if !ctxtime.Sleep(ctx, stampPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // waitForStamps waits only for those of a new block.
@@ -114,7 +139,7 @@ func (e *exporter) waitForStamps(ctx context.Context, target feed.Block) ([]stam
 // verifier knows of no conviction.
 func (e *exporter) newStampQuery(target feed.Block, notaries []block.MemberID) stamps.NearestQuery {
 	return stamps.NearestQuery{
-		Target: target, MaxDistance: lacev1.MaxExportBlocks / 2,
+		Target: target, MaxDistance: maxLinkedBlockCount,
 		ExpectedCount: cmp.Or(len(notaries), maxListedMembers), RequiredCount: len(notaries)/2 + 1,
 		Selects: func(member block.MemberID) bool {
 			return (len(notaries) == 0 || slices.Contains(notaries, member)) && !e.Replica.IsBarred(member)
@@ -125,18 +150,10 @@ func (e *exporter) newStampQuery(target feed.Block, notaries []block.MemberID) s
 // addCovers adds each stamp with the blocks that link its reference to target, unless those are on another branch.
 func (r *rangeSet) addCovers(target block.ID, covers []stamps.Cover) (addedCount int, _ error) {
 	r.isMinimal = true
-	loader := feed.Loader{View: r.view}
 	for _, cover := range covers {
-		isAdded := true
-		for id := cover.Reference; isAdded && id.Sequence > target.Sequence; {
-			stored, err := loader.Load(id)
-			if err != nil {
-				return 0, err
-			}
-			stored.ID.Sequence, id = max(stored.Range.First, target.Sequence), stored.Range.ParentID()
-			if isAdded, err = r.add(stored); err != nil {
-				return 0, err
-			}
+		isAdded, err := r.addSuccessors(target, cover.Reference)
+		if err != nil {
+			return 0, err
 		}
 		if isAdded {
 			if _, err := r.addBlock(cover.ID); err != nil {
@@ -146,6 +163,22 @@ func (r *rangeSet) addCovers(target block.ID, covers []stamps.Cover) (addedCount
 		}
 	}
 	return addedCount, nil
+}
+
+// addSuccessors adds the blocks after first up to last, and reports false if those are on another branch.
+func (r *rangeSet) addSuccessors(first, last block.ID) (bool, error) {
+	loader := feed.Loader{View: r.view}
+	for id := last; id.Sequence > first.Sequence; {
+		stored, err := loader.Load(id)
+		if err != nil {
+			return false, err
+		}
+		stored.ID.Sequence, id = max(stored.Range.First, first.Sequence), stored.Range.ParentID()
+		if isAdded, err := r.add(stored); !isAdded || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // writeMinimalRanges omits the blocks before the added ones, and joins adjacent ranges under the later signature.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -158,8 +159,22 @@ func (e *expiryTest) verifyExport(proposal *lacev1.Proposal) (stdout string, _ e
 	return stdout, err
 }
 
+func (e *expiryTest) expectProof(proposal *lacev1.Proposal) {
+	e.Helper()
+	if stdout, err := e.verifyExport(proposal); err != nil || !strings.Contains(stdout, "committed") {
+		e.Errorf("the party's proof of the commit has error %v:\n%s", err, stdout)
+	}
+}
+
+// The scenario waits for a real minute. It starts beside the sequential tests, since it could be the last parallel one.
 func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
+	var scenario sync.WaitGroup
+	defer scenario.Wait()
+	scenario.Go(func() { t.Run("scenario", runExpiryScenario) })
 	t.Parallel()
+}
+
+func runExpiryScenario(t *testing.T) {
 	e, distant := startExpiryTest(t), (block.GetMinute(time.Now()) + 60).GetStart()
 	everyone := append([]*organization{e.proposer, e.party}, e.notaries...)
 	forker := e.notaries[0]
@@ -178,6 +193,7 @@ func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
 	testnetwork.Must(e.proposer.api.Cancel(newContext(t), cancelled.GetId(), nil))
 	e.expectState(stateCommitted, e.commit(committed), e.commit(single))
 	e.expectState(stateCancelled, cancelled)
+	e.expectProof(committed)
 	for index, o := range everyone {
 		requireNoError(t, os.RemoveAll(filepath.Join(o.Nodes[index%3].DataDirectory, "api", "decisions")))
 		o.startNodes(index % 3)
@@ -186,7 +202,8 @@ func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
 
 	// One silent notary stops nothing. With two, nothing ends.
 	e.notaries[2].killNodes(0, 1, 2)
-	e.expectState(stateCommitted, e.commit(e.approve(e.propose(distant, 3))))
+	byMajority := e.commit(e.approve(e.propose(distant, 3)))
+	e.expectState(stateCommitted, byMajority)
 	e.notaries[1].killNodes(0, 1, 2)
 	deadline := block.GetMinute(time.Now().Add(10 * time.Second)).GetEnd()
 	uncommitted := e.propose(deadline, 1)
@@ -195,6 +212,9 @@ func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
 	expiredID := proposeTrade(trade, e.proposer, e.party)
 	e.party.submitUntil(trade, e.proposer, tradeApproved)
 	e.proposer.submitUntil(trade, e.party, lacev1.TradeState_TRADE_STATE_VOTING)
+	if stdout, err := e.verifyExport(byMajority); err == nil || !strings.Contains(stdout, "OUTCOME NOT PROVED") {
+		t.Errorf("the proof with two of three votes has error %v:\n%s", err, stdout)
+	}
 	time.Sleep(time.Until(deadline))
 	e.expectState(stateExpired, uncommitted)
 	e.expectState(stateApproved, unstamped, e.commit(lateCommit), e.commit(e.approve(lateApproval)))
@@ -204,9 +224,11 @@ func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
 	startAll(e.notaries[1:]...)
 	e.expectState(stateExpired, unstamped, lateCommit, lateApproval, unanswered)
 	requireLaceFails(t, "is expired", "--profile", e.party.Profile, "approve", unanswered.GetId())
-	if stdout, err := e.verifyExport(committed); err != nil || !strings.Contains(stdout, "committed") {
-		t.Errorf("the party's proof of the commit has error %v:\n%s", err, stdout)
-	}
+	e.expectProof(committed)
+	waitUntil(t, func() error { // The silent notary has returned before the deadline.
+		_, err := e.verifyExport(byMajority)
+		return err
+	})
 	if stdout, err := e.verifyExport(unstamped); err == nil || !strings.Contains(stdout, "NOT CLOSED") {
 		t.Errorf("the proof of an expired commit has error %v:\n%s", err, stdout)
 	}
@@ -245,6 +267,7 @@ func TestBothPartiesBookWhatTheNotariesDecide(t *testing.T) {
 	submitRevocation(t, honest, forker, lastGood)
 	e.expectState(stateCommitted, single)
 	e.expectState(stateExpired, uncommitted)
+	e.expectProof(committed)
 	if fmt.Sprint(e.streamed[0]) != fmt.Sprint(before) {
 		t.Errorf("the states are %v, expected those from before the fork: %v", e.streamed[0], before)
 	}

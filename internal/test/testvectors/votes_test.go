@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -88,5 +89,54 @@ func TestVotes(t *testing.T) {
 		}
 		vectors = append(vectors, entry)
 	}
-	syncVectors(t, "votes.json", vectors)
+	syncVectors(t, "votes.json", append(vectors, listOmissionVectors(t)...))
+}
+
+// listOmissionVectors returns bundles that show enough votes, but omit the block by which nodes have another outcome.
+func listOmissionVectors(t *testing.T) (vectors []bundleVector) {
+	addVector := func(name string, s *ruleScenario, proposer *testnetwork.Chain, notaries []int, answers ...*block.Disclosure) {
+		claim, id := bundle.NewDecision(s.Roster, s.proposal.Block), s.proposal.Block
+		claim.AddAttestation(new(proposer.Attest(id.Sequence, id.Sequence)))
+		tag := block.GetMinute(recordTime).ComputeTag()
+		for _, answer := range answers {
+			id = answer.Block
+			claim.AddAttestation(new(s.chains[findMemberIndex(s.Network, id)].Attest(id.Sequence, id.Sequence)))
+			for _, notary := range notaries {
+				claim.AddAttestation(new(appendStamp(s.chains[notary], block.PointerReference, id, tag)))
+			}
+		}
+		entry := bundleVector{Name: name, File: "votes/" + name + ".json", IsValid: true}
+		file := syncFile(t, entry.File, s.encode(claim, nil, s.proposal))
+		entry.Report = must(must(bundle.Parse(file)).Verify(s.Roster))
+		if codes := entry.Report.ListBlockingNotes(); !slices.Equal(codes, []bundle.NoteCode{"outcome_unproved"}) {
+			t.Errorf("%s: the state %s has the blocking notes %v, expected outcome_unproved",
+				name, entry.Report.Decision.State, codes)
+		}
+		vectors = append(vectors, entry)
+	}
+	addCommitAfterCancellation := func(name string, s *ruleScenario, proposer *testnetwork.Chain) {
+		s.answer(0, block.VerdictCancel)
+		addVector(name, s, proposer, []int{2}, s.answer(1, block.VerdictApprove), s.answer(0, block.VerdictCommit))
+	}
+
+	s, _ := newVoteScenario(nil)
+	addCommitAfterCancellation("omitted-cancellation", s, s.chains[0])
+
+	// The closing blocks are on another branch than the proposal, and have lower sequences.
+	s, _ = newVoteScenario(nil)
+	proposer, terms := s.chains[0], must(decision.DecodeEnvelope(s.Members[0].ID, s.proposal.Terms.Content))
+	proposer.Extend(4)
+	s.proposal = s.appendRecord(0, "", terms, block.Tag{2})
+	s.chains[0] = proposer.Fork(1)
+	addCommitAfterCancellation("omitted-cancellation-on-fork", s, proposer)
+
+	// Member 1 has voted for expiry, as has the notary that the bundle omits, and then stamps an earlier minute.
+	s, deadline := newVoteScenario(func(rule *decision.Rule) {
+		rule.Notaries = append(rule.Notaries, rule.Parties[0], block.MemberID{1})
+		rule.Parties = []block.MemberID{{2}}
+		slices.SortFunc(rule.Notaries, block.MemberID.Compare)
+	})
+	appendStamp(s.chains[1], block.PointerReference, s.proposal.Block, deadline.ComputeTag())
+	addVector("omitted-cutoff", s, s.chains[0], []int{1, 2}, s.answer(0, block.VerdictCancel))
+	return vectors
 }
