@@ -13,7 +13,8 @@ import (
 
 // A deadline passes only by a stamp with its own minute's tag, so a notary tags every minute, also those of an outage. A
 // node cannot tell an outage from a clock that has jumped ahead. It therefore dates new stamps by its clock at once, but
-// adds the missed tags slowly, and a corrected clock takes effect again from the last of those.
+// adds the missed tags slowly, and a corrected clock takes effect again from the last of those. Only the first stamp has no
+// earlier minute to continue from, so a clock that has contradicted all stamps for much longer than they span replaces them.
 
 const (
 	// maxMissedTagCount minutes are added in each minute: a day's in 90 minutes.
@@ -22,6 +23,7 @@ const (
 	firstStampKey = "stamp/first"
 	// maxUnmarkedBlockCount last blocks are searched without that key, which a restore can have lost.
 	maxUnmarkedBlockCount = 64 << 10
+	ticksPerMinute        = int(time.Minute / tickInterval)
 )
 
 var errGraphBehind = errors.New("the node's graph lacks own blocks")
@@ -51,6 +53,8 @@ type minuteLog struct {
 	// The graph is read up to readSequence. awaitedSequence, unless it is nil, ended the own chain before the first read.
 	readSequence    uint64
 	awaitedSequence *uint64
+	// behindTickCount counts the last ticks as the leader with a clock behind latest.passed.
+	behindTickCount int
 }
 
 // readGraph finds the last minuteStamp, and passes on the references of the new stamps. The cost of its first call follows
@@ -102,8 +106,29 @@ func (l *minuteLog) selectMinute(now time.Time) block.Minute {
 	return max(block.GetMinute(now), l.latest.passed)
 }
 
+// hasOutlastedStamps reports whether the clock has been behind the stamps for maxMissedTagCount times their span. That is
+// false once they have gone back, and if a restore has lost the first one's record.
+func (l *minuteLog) hasOutlastedStamps(ctx context.Context) (bool, error) {
+	page, err := l.options.Chain.ListRecords(ctx, sequencer.RecordFilter{IdempotencyKey: firstStampKey})
+	if err != nil || len(page.Records) == 0 {
+		return false, err
+	}
+	first, isStamp := block.ParseStamp(page.Records[0].Tags)
+	span := int64(l.latest.passed) - int64(first) + 1
+	return isStamp && span > 0 && int64(l.behindTickCount/ticksPerMinute) >= maxMissedTagCount*span, nil
+}
+
 func (l *minuteLog) appendIfDue(ctx context.Context, now time.Time) error {
 	minute := l.selectMinute(now)
+	if l.behindTickCount++; minute == block.GetMinute(now) {
+		l.behindTickCount = 0
+	} else if l.behindTickCount%ticksPerMinute == 0 {
+		if hasOutlasted, err := l.hasOutlastedStamps(ctx); err != nil {
+			return err
+		} else if hasOutlasted {
+			minute = block.GetMinute(now)
+		}
+	}
 	if l.latest != nil && l.latest.minute == minute {
 		return nil
 	}

@@ -120,7 +120,7 @@ func (s *Service) DescribeProblem() string {
 	case delay <= maxHealthyDelay:
 		return ""
 	case current.clockLag > maxHealthyDelay:
-		return fmt.Sprintf("the node's clock is %s behind the notary's stamps, which never go back", delay)
+		return fmt.Sprintf("the node's clock is %s behind the notary's stamps", delay)
 	case current.err != nil:
 		return fmt.Sprintf("the notary's stamps are %s late: %v", delay, current.err)
 	default:

@@ -80,7 +80,7 @@ func (f *fixture) Status() sequencer.Status {
 
 func (f *fixture) ListRecords(context.Context, sequencer.RecordFilter) (page sequencer.RecordPage, _ error) {
 	if f.keySequence > 0 {
-		page.Records = []sequencer.Content{{ID: f.chains[0].IDAt(f.keySequence)}}
+		page.Records = []sequencer.Content{{ID: f.chains[0].IDAt(f.keySequence), Tags: f.appended[0].Tags}}
 	}
 	return page, nil
 }
@@ -224,6 +224,29 @@ func TestNotaryRecoversFromAClockThatWasYearsAhead(t *testing.T) {
 	}
 	f.runFor(node, tickInterval)
 	f.expectProblem(node, "")
+}
+
+func TestNotaryRecoversFromAFirstStampThatWasYearsAhead(t *testing.T) {
+	f := newFixture(t, 2)
+	f.now = f.now.AddDate(10, 0, 0)
+	f.runFor(f.startNode(), 2*time.Minute)
+	f.now = (startMinute + 2).GetStart()
+	node := f.startNode()
+	f.runFor(node, 31*time.Minute)
+	if minute := f.stampRecord(node); minute < startMinute+1000 {
+		t.Errorf("a record has minute %d, expected no earlier one until 16 times the stamps' span has passed", minute)
+	}
+	f.runFor(node, 2*time.Minute)
+	f.expectProblem(node, "")
+	if minute := f.stampRecord(f.startNode()); minute != startMinute+35 {
+		t.Errorf("later a record has minute %d, expected the clock's, %d", minute, startMinute+35)
+	}
+
+	f.now = f.now.AddDate(-50, 0, 0)
+	f.runFor(node, time.Hour)
+	if minute := f.stampRecord(node); minute != startMinute+35 {
+		t.Errorf("after a second step back a record has minute %d, expected %d", minute, startMinute+35)
+	}
 }
 
 func TestRefusedReferenceDelaysNoOtherMember(t *testing.T) {
