@@ -27,6 +27,7 @@ type Finder struct {
 	chunks        *cache[chunkKey, chunk]
 	chunkEnds     *cache[chunkKey, chunkEnd]
 	covers        *cache[coverKey, coverSearch]
+	omissions     *cache[omissionKey, omission]
 	cutoffs       *cache[minuteKey, cutoffSearch]
 	recentMinutes *cache[minuteKey, recentMinute]
 }
@@ -39,6 +40,7 @@ func NewFinder(view blockstore.View, index *refindex.Index) *Finder {
 		chunks:        newCache[chunkKey, chunk](cachedReferenceCount),
 		chunkEnds:     newCache[chunkKey, chunkEnd](cachedPositionCount),
 		covers:        newCache[coverKey, coverSearch](cachedSearchCount),
+		omissions:     newCache[omissionKey, omission](cachedPositionCount),
 		cutoffs:       newCache[minuteKey, cutoffSearch](cachedMinuteCount),
 		recentMinutes: newCache[minuteKey, recentMinute](cachedMinuteCount),
 	}

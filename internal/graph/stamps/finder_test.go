@@ -185,3 +185,24 @@ func TestOnlyANotaryThatOmitsABusyMemberTakesALongSearch(t *testing.T) {
 		t.Error(cmp.Or(err, errors.New("the long search misses the stamp")))
 	}
 }
+
+func TestLongSearchServesTheTargetsSuccessors(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.exposeBlocks(f.creator, 4+maxIndexedSuccessorCount)
+	first := f.exposeStamp(f.creator.IDAt(1), 1)
+	for range 2 * shortSearchChunkCount {
+		f.exposeStamp(f.creator.IDAt(1), 1)
+		f.exposeBlocks(f.notary, chunkLength)
+	}
+	search := func(sequence uint64, isShort bool, expected block.ID) {
+		query := CoverQuery{Target: f.creator.IDAt(sequence), Head: f.notary.Head(), IsShort: isShort}
+		if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID != expected || err != nil {
+			t.Errorf("the first stamp of block %d is %v with error %v, expected %v", sequence, stamp.ID, err, expected)
+		}
+	}
+	search(2, false, block.ID{})
+	search(3, true, block.ID{})
+	search(1, true, first)
+	search(4, true, f.exposeStamp(f.creator.Head(), 1))
+}

@@ -46,6 +46,25 @@ type coverSearch struct {
 	hasMetStamp bool
 }
 
+type omissionKey struct{ notary, creator block.MemberID }
+
+// omission states that no stamp before the sequence next covers the block at target. Then none covers a later one.
+type omission struct{ target, next uint64 }
+
+// shareOmission moves a search for target to where one for an ancestor has come, or keeps its progress for the successors.
+// Each decision would otherwise read the whole chain of a notary that omits a member.
+func (f *Finder) shareOmission(search *coverSearch, notary block.MemberID, target block.ID) {
+	if search.stamp.ID.Sequence != 0 || f.view.HasForks(target.Creator) {
+		return
+	}
+	key := omissionKey{notary, target.Creator}
+	if known, _ := f.omissions.get(key); known.target <= target.Sequence && known.next >= search.next {
+		search.next = known.next
+	} else if search.next >= known.next {
+		f.omissions.put(key, omission{target.Sequence, search.next}, 1)
+	}
+}
+
 // FindFirstCover returns the first stamp that covers the target, without its header, or the zero Stamp.
 func (f *Finder) FindFirstCover(ctx context.Context, query CoverQuery) (Stamp, error) {
 	forked, mainHead, err := f.searchFork(ctx, query.Target, query.Head)
@@ -59,6 +78,7 @@ func (f *Finder) FindFirstCover(ctx context.Context, query CoverQuery) (Stamp, e
 			return Stamp{}, err
 		}
 	}
+	f.shareOmission(&search, key.notary, query.Target)
 	for chunkCount := 0; search.stamp.ID.Sequence == 0 && search.next <= mainHead.Sequence && err == nil; chunkCount++ {
 		switch isLong := chunkCount > 0 && chunkCount%shortSearchChunkCount == 0; {
 		case isLong && !search.hasMetStamp:
@@ -72,6 +92,7 @@ func (f *Finder) FindFirstCover(ctx context.Context, query CoverQuery) (Stamp, e
 			err = cmp.Or(f.searchChunk(&search, query.Target, mainHead), ctx.Err())
 		}
 	}
+	f.shareOmission(&search, key.notary, query.Target)
 	search.stamp.Header, search.hasMetStamp = nil, false
 	if f.covers.put(key, search, 1); search.stamp.ID.Sequence == 0 || search.stamp.ID.Sequence > mainHead.Sequence {
 		return forked, err
