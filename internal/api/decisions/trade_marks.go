@@ -49,11 +49,11 @@ func (s *Service) SelectTradeMark(
 		if bindings[i].Proposal == nil {
 			continue
 		}
-		shown, err := s.Evaluate(ctx, bindings[i].Proposal)
+		current, _, err := s.EvaluateBinding(ctx, &bindings[i])
 		if err != nil {
 			return mark, err
 		}
-		for _, answer := range shown.Answers {
+		for _, answer := range current.Answers {
 			if answer.Block.Creator == s.self && settlesTrade(answer.Verdict) {
 				approvals = append(approvals, answer.Block)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -203,5 +204,53 @@ func TestReferenceOfAnotherKindCausesNoRefusal(t *testing.T) {
 	f.submit(f.peers[0], hidden)
 	if step := f.submit(f.peers[0], &probe); step.State != TradeProposed {
 		t.Errorf("the trade has state %d, expected a proposal", step.State)
+	}
+}
+
+func TestCounterpartyThatClosesDifferentlyOnTwoBranchesGetsAtMostOneCommit(t *testing.T) {
+	for first, second := range map[block.Verdict]block.Verdict{
+		block.VerdictCommit: block.VerdictCancel, block.VerdictCancel: block.VerdictCommit,
+	} {
+		f, trade := startFixture(t, 2), newTrade("terms")
+		proposer := f.peers[0]
+		original := f.proposeAs(proposer, trade)
+		f.receiveAll()
+		f.expectStep(proposer, trade, TradeApproved, original.Block)
+		branch := &peer{proposer.Fork(original.Block.Sequence), proposer.id, proposer.key}
+		branch.answer(original, second)
+		proposer.answer(original, first)
+		duplicate := f.proposeAs(proposer, trade)
+		proposer.answer(duplicate, block.VerdictCommit)
+		f.receiveAll()
+		if first == block.VerdictCommit {
+			f.expectStep(proposer, trade, TradeCommitted, original.Block)
+		}
+
+		revocation := &roster.Revocation{LastGood: original.Block}
+		f.replica.roster.Store(must(f.network.Roster.Apply(f.network.Amend(f.network.Roster, roster.Change{Revoke: revocation}))))
+		forked := branch.SignRange(branch.Head().Sequence, branch.Head().Sequence)
+		f.check(testgraph.Store(f.store, [][]*block.HashedRange{{forked}}, time.Now()))
+		f.expectStep(proposer, trade, TradeDisputed, original.Block)
+		request := decisions.VerdictRequest{Disclosure: duplicate, Verdict: block.VerdictApprove}
+		if _, err := f.options.Decisions.RecordVerdict(t.Context(), request); err == nil {
+			t.Errorf("after the verdicts %v and %v the duplicate is approved", first, second)
+		}
+	}
+}
+
+// Equal tags would show an outsider two approvals of one trade.
+func TestApprovalThatFollowsAnUnpublishedOneHasAnotherMark(t *testing.T) {
+	f, trade := startFixture(t, 2), newTrade("terms")
+	proposer := f.peers[0]
+	first := f.proposeAs(proposer, trade)
+	f.receiveAll()
+	f.expectStep(proposer, trade, TradeApproved, first.Block)
+	proposer.answer(first, block.VerdictCancel)
+	second := f.proposeAs(proposer, trade)
+	signed := proposer.SignRange(first.Block.Sequence+1, second.Block.Sequence)
+	f.check(testgraph.Store(f.store, [][]*block.HashedRange{{signed}}, time.Now()))
+	f.expectStep(proposer, trade, TradeApproved, second.Block)
+	if approvals := f.own.records[len(f.own.records)-2:]; approvals[0].Tags[1] == approvals[1].Tags[1] {
+		t.Errorf("both approvals have the mark %s", approvals[0].Tags[1])
 	}
 }
