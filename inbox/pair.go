@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -117,7 +118,7 @@ func (k *PairKey) NewProposal(random io.Reader, metadata block.Metadata, trade *
 // IsAddressed reports whether a block of the route's proposer with tags is a proposal under this key.
 func (k *PairKey) IsAddressed(tags *Tags) bool {
 	address := k.computeAddress(&tags[1])
-	return subtle.ConstantTimeCompare(address[:], tags[0][:addressBytes]) == 1
+	return binary.NativeEndian.Uint64(address[:]) == binary.NativeEndian.Uint64(tags[0][:]) // in constant time
 }
 
 // ReadLabel returns the hashes in the tags of an addressed proposal.

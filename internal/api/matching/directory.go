@@ -122,7 +122,10 @@ func (d *directory) findIncoming(proposer block.MemberID, sequence uint64, tags 
 	if member == nil || proposer == d.self {
 		return nil
 	}
-	end, _ := member.search(sequence)
+	end := len(member.keys)
+	if sequence <= member.keys[end-1].sequence {
+		end, _ = member.search(sequence)
+	}
 	for index := end - 1; index >= max(end-proposerKeyCount, 0); index-- {
 		key := &member.keys[index]
 		if found := selectAddressed(d.getPairs(&key.incoming, member, &key.public, proposer, d.self), tags); found != nil {

@@ -59,7 +59,10 @@ func (m *memtable) add(key Key, source block.ID) {
 
 // expand returns dst, which it sets to the entry at index.
 func (m *memtable) expand(dst *entry, index int32) *entry {
-	stored := &m.entries[index]
+	return m.expandCopy(dst, &m.entries[index], index)
+}
+
+func (m *memtable) expandCopy(dst *entry, stored *memtableEntry, index int32) *entry {
 	dst.key, dst.ordinal = stored.key, m.firstOrdinal+uint64(index)
 	dst.source = block.ID{Creator: stored.creator, Sequence: stored.sequence}
 	if len(m.forkHashes) > 0 {
@@ -110,13 +113,19 @@ type sortKey struct {
 // sortBucketBits are the leading bits of a key, which are those of a creator.
 const sortBucketBits = 11
 
+// gatheredEntryCount entries are copied in one loop, whose cache misses overlap.
+const gatheredEntryCount = 64
+
 // memtableSorter is the entrySource of a memtable that takes no further entry. It sorts one bucket of a counting pass
 // at a time, so that no step takes long.
 type memtableSorter struct {
 	*memtable
 	bucketEnds           [1 << sortBucketBits]int32
 	nextIndex, sortedEnd int32
-	current              entry
+	// gathered is the unread part of buffer, which has copies of the entries from nextIndex on.
+	gathered []memtableEntry
+	buffer   [gatheredEntryCount]memtableEntry
+	current  entry
 }
 
 func (m *memtable) newSorter() *memtableSorter {
@@ -154,6 +163,13 @@ func (s *memtableSorter) readNext() (*entry, error) {
 			return cmp.Compare(a.index, b.index)
 		})
 	}
-	s.nextIndex++
-	return s.expand(&s.current, s.sorted[s.nextIndex-1].index), nil
+	if len(s.gathered) == 0 {
+		s.gathered = s.buffer[:min(s.sortedEnd-s.nextIndex, gatheredEntryCount)]
+		for i, key := range s.sorted[s.nextIndex:][:len(s.gathered)] {
+			s.gathered[i] = s.entries[key.index]
+		}
+	}
+	s.expandCopy(&s.current, &s.gathered[0], s.sorted[s.nextIndex].index)
+	s.nextIndex, s.gathered = s.nextIndex+1, s.gathered[1:]
+	return &s.current, nil
 }

@@ -1,7 +1,6 @@
 package refindex
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -33,10 +32,21 @@ func AppendReferenceAndTagKeys(dst []BlockKey, stored *block.Range) []BlockKey {
 	for sequence, tag := range stored.Tags() {
 		dst = append(dst, BlockKey{sequence, GetTagKey(stored.Creator, tag)})
 	}
-	if start < referenceEnd && referenceEnd < len(dst) {
-		slices.SortStableFunc(dst[start:], func(a, b BlockKey) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	end := len(dst)
+	if start == referenceEnd || referenceEnd == end {
+		return dst
 	}
-	return dst
+	// The two lists are merged by sequence in place, with a copy of the references behind them.
+	dst = append(dst, dst[start:referenceEnd]...)
+	references, tags := dst[end:], dst[referenceEnd:end]
+	for index := start; len(references) > 0; index++ {
+		if len(tags) > 0 && tags[0].Sequence < references[0].Sequence {
+			dst[index], tags = tags[0], tags[1:]
+		} else {
+			dst[index], references = references[0], references[1:]
+		}
+	}
+	return dst[:end]
 }
 
 // Position ends the entries that a query has covered. The zero value precedes all entries.
