@@ -59,15 +59,23 @@ the search stopped at an `expired` that rested on a revoked notary's missing vot
 | Rebuild | 9.7-11.3 s (0.7-0.9 s for 10,000) | 5.0-5.3 s |
 | Following a decision | 190-213 µs | 83-111 µs |
 | A late commit | 4.0-4.5 ms (3.9-6.7 ms among 10,000) | 0.4-0.9 ms in two runs |
-| All expire in one minute | One step of 5.6-5.9 s | |
+| All expire in one minute, before the pass below | One step of 5.6-5.9 s | |
+
+## A second model's test
+
+It found bugs [1010](bugs/1010-bundle-proves-another-outcome.md) to [1015](bugs/1015-lost-approval-holds-an-expired-trade.md). These cases held:
+
+- On real nodes, once each: a proposer that commits on a fork after its cancellation; a notary that is restored after a deadline; a party that is restored between its approval and
+  the expiry; an expired trade at a node that was paused across the deadline; 27 spellings of times and names, each read alike or refused.
+- On real stores: a counterparty that commits and cancels a trade on two branches, in both orders. A party with 160 forked approvals costs a step 60 ms, and with 1,600 once 3.1 s.
+
+More than 16,384 due rows now start a pass over the open ones, 1,024 in a step. It is stored as a reevaluation, so lists and streams already make up for the rest.
+Half of the model's histories run with a limit of one row. Holding back the notary's head instead would have made lists differ from `GetDecision`.
 
 ## What is left
 
-- A notary that stamps everyone but one busy member makes each search for that member's decisions read its chain to the end, once, if the other notaries do not decide. The tracker waits for that.
-- The rows that are due in one minute are one transaction.
-- A bundle can omit an earlier cutoff or cancellation, so its commit can be wrong if the proposer has forked, or a majority of the notaries have tagged the deadline too early. It proves no expiry.
-- A node of the previous release ignores the unknown field `notaries`. The Go client and the command line detect that, and other clients must read the rule back.
-
-- A notary whose very first stamp has a clock far ahead keeps that minute.
+- A bundle proves no expiry, and no other outcome if a notary has missed it.
+- A node of the previous release ignores the unknown field `notaries` in a binary request, and refuses it in JSON. The Go client, and so the gateway and the command line, detect that.
+  Only a request that such a node refuses would end it, as with a second field for the parties, which every later program would have to use.
 - An audit directory takes no date. The date of its last block covers it.
 - A node lists no other member's last stamp, so only the notary's own alert reports that it has stopped.

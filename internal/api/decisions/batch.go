@@ -39,7 +39,7 @@ type batch struct {
 	erasedLost []block.ID
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
-	// isReevaluating is set while rows of such a member are left, also from earlier batches.
+	// isReevaluating is set while rows of such a member or of a vote pass are left, also from earlier batches.
 	isReevaluating bool
 	// due has the sequences of the rows on which new stamps can have voted.
 	due []uint64
@@ -139,6 +139,10 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 		if err := b.continueReevaluation(ctx, stored); err != nil {
 			return err
 		}
+		if err := b.continueVotePass(ctx, stored); err != nil {
+			return err
+		}
+		b.isReevaluating = len(stored.getReevaluations()) > 0
 		if err := b.applyMatches(ctx, stored, matches); err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ const (
 	neverDue = math.MaxUint64
 	// maxExaminedBlockCount new blocks of a notary are read for their minutes. Beyond that, all its open rows are due.
 	maxExaminedBlockCount = 4096
+	// defaultMaxDueRows take half of maxLag. More start a pass over all open rows, which takes duePageCount steps for as many.
+	defaultMaxDueRows, duePageCount = 16 * reevaluationPageRows, 16
 )
 
 func (t tables) listNotaryEntries(r *row) (entries []indexEntry) {
@@ -80,5 +82,49 @@ func (b *batch) findDue(ctx context.Context, previous *Position) error {
 			})
 		}
 	}
+	slices.Sort(b.due)
+	b.due = slices.Compact(b.due)
 	return err
+}
+
+// continueVotePass replaces too many due rows by a pass over the open ones, and updates its next page. Readers make up for
+// the rest, since it is a reevaluation of anyMember from sequence 0. Its value continues with the next sequence, and with 1
+// if another pass must follow.
+func (b *batch) continueVotePass(ctx context.Context, stored tables) error {
+	value, hasTooMany := stored.reevaluated.get(anyMember[:]), len(b.due) > b.maxDueRows
+	if value == nil && !hasTooMany {
+		return nil
+	}
+	request, repeatCount := ListRequest{States: unsettledStates}, uint64(0)
+	if value != nil {
+		request.StartSequence = binary.BigEndian.Uint64(value[integerBytes:])
+		repeatCount = binary.BigEndian.Uint64(value[2*integerBytes:])
+	}
+	if hasTooMany {
+		if b.due[0] < request.StartSequence {
+			repeatCount = 1
+		}
+		b.due = nil
+	}
+	pageRows := max(b.maxDueRows/duePageCount, 1)
+	sequences := stored.listSequences(&request, pageRows)
+	rows, err := stored.getRows(sequences)
+	if err != nil {
+		return err
+	}
+	var lookups []lookup
+	for _, open := range rows {
+		if open.proposal.HasNotaries() {
+			lookups = append(lookups, newLookup(open))
+		}
+	}
+	switch {
+	case len(sequences) == pageRows:
+		stored.reevaluated.put(anyMember[:], encodeIntegers(nil, 0, sequences[pageRows-1]+1, repeatCount))
+	case repeatCount > 0:
+		stored.reevaluated.put(anyMember[:], encodeIntegers(nil, 0, 0, 0))
+	default:
+		stored.reevaluated.delete(anyMember[:])
+	}
+	return b.updateRows(ctx, stored, lookups)
 }

@@ -37,6 +37,9 @@ func must(t testing.TB, err error) {
 
 // world is a network whose member 0 has the nodes under test. The test decides which blocks each node holds.
 type world struct {
+	// maxDueRows is that of the Options.
+	maxDueRows int
+
 	testing.TB
 	*testnetwork.Network
 	chains []*testnetwork.Chain
@@ -231,7 +234,7 @@ func (n *node) start() {
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, Stamps: stamps.NewFinder(n.store.Durable(), n.index),
 		FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
-		Space: &n.budget, FetchState: n.fetchState, GetHistory: n.own.history.Load,
+		Space: &n.budget, FetchState: n.fetchState, GetHistory: n.own.history.Load, maxDueRows: n.world.maxDueRows,
 		IsUpgradeFinalized: func() bool { return !n.isUpgrading.Load() },
 		AreBlocksLost:      func(context.Context, ...block.ID) (bool, error) { return n.areMissingBlocksLost.Load(), nil },
 	})

@@ -47,6 +47,9 @@ func (b *batch) continueReevaluation(ctx context.Context, stored tables) error {
 	}
 	freeRows := reevaluationPageRows
 	for member, nextSequence := range stored.getReevaluations() {
+		if member == anyMember { // See continueVotePass.
+			continue
+		}
 		request := ListRequest{Parties: []block.MemberID{member}, StartSequence: nextSequence}
 		if stored.isNotary(member) {
 			request.Parties = nil
@@ -69,12 +72,10 @@ func (b *batch) continueReevaluation(ctx context.Context, stored tables) error {
 		}
 		if freeRows -= len(sequences); freeRows == 0 {
 			stored.reevaluated.put(member[:], encodeIntegers(nil, sequences[len(sequences)-1]+1))
-			b.isReevaluating = true
 			return nil
 		}
 		stored.reevaluated.delete(member[:])
 	}
-	b.isReevaluating = false
 	return nil
 }
 
@@ -109,7 +110,8 @@ func (s *Service) listCandidates(stored tables, request *ListRequest, limit int)
 func (s *Service) listSanctioned(stored tables, from, to *Position) (requests []ListRequest) {
 	members, pending := from.standing.listDifferences(to.standing), stored.getReevaluations()
 	for member := range pending {
-		if !slices.Contains(members, member) && !slices.Equal(from.listBranches(member), to.listBranches(member)) {
+		hasAdvanced := member == anyMember || !slices.Equal(from.listBranches(member), to.listBranches(member))
+		if hasAdvanced && !slices.Contains(members, member) {
 			members = append(members, member)
 		}
 	}

@@ -7,6 +7,7 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -56,6 +57,9 @@ type Options struct {
 	Logger *slog.Logger
 	// OnSubmit, unless it is nil, receives the context of each call that may have put a record into the log.
 	OnSubmit func(context.Context)
+
+	// maxDueRows, unless it is 0, replaces defaultMaxDueRows in tests.
+	maxDueRows int
 }
 
 // Service is safe for concurrent use. Its errors for clients are *connect.Error values.
@@ -73,6 +77,7 @@ type Service struct {
 	sweeps   sweepPasses
 	standing atomic.Pointer[cachedStanding]
 
+	maxDueRows         int
 	isUpgradeFinalized func() bool
 	getHistory         func() uint64
 	areBlocksLost      func(context.Context, ...block.ID) (bool, error)
@@ -95,7 +100,7 @@ func Start(options Options) *Service {
 		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},
 	}
 	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost
-	s.isUpgradeFinalized = options.IsUpgradeFinalized
+	s.isUpgradeFinalized, s.maxDueRows = options.IsUpgradeFinalized, cmp.Or(options.maxDueRows, defaultMaxDueRows)
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

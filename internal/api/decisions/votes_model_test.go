@@ -212,6 +212,7 @@ func runHistory(t *testing.T, seed int) map[decision.State]int {
 		world: newWorld(t, historyMemberCount), random: rand.New(rand.NewPCG(1, uint64(seed))), minute: 30_000_000,
 		ranges: map[block.ID]*block.HashedRange{}, headers: map[block.ID]*block.Header{},
 	}
+	h.maxDueRows = seed % 2
 	for member, chain := range h.chains {
 		h.branches[member] = []*testnetwork.Chain{chain}
 	}

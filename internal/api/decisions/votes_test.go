@@ -171,6 +171,43 @@ func TestForkingNotarySplitsThePartiesUntilItIsConvicted(t *testing.T) {
 	}
 }
 
+func TestDecisionsThatExpireTogetherTakeSeveralSteps(t *testing.T) {
+	const decisionCount = 48
+	w, now := newWorld(t, 5), block.GetMinute(time.Now())
+	w.maxDueRows = 32
+	n := w.startNode()
+	n.stampHeads(now, 2, 3, 4)
+	for range decisionCount {
+		n.propose(n.newNotarizedRule(1, now+60))
+	}
+	n.stampHeads(now, 2, 3, 4)
+	_, cursor := n.readChanges("", -1)
+	expired := ListRequest{States: []decision.State{decision.Expired}}
+	countStored := func() (count int) {
+		must(t, n.database.view(func(stored tables) error {
+			count = len(stored.listSequences(&expired, decisionCount))
+			return nil
+		}))
+		return count
+	}
+
+	w.isOverloaded.Store(true) // Only a call then starts a step.
+	n.stampHeads(now+60, 2, 3, 4)
+	changes, cursor := n.readChanges(cursor, -1)
+	listedCount := 0
+	_, _, err := n.List(t.Context(), expired, decisionCount, func(*Decision) bool { listedCount++; return true })
+	must(t, err)
+	if count := countStored(); count == decisionCount || len(changes) != decisionCount || listedCount != decisionCount {
+		t.Errorf("%d expiries are stored, %d streamed and %d listed, expected that reads have all %d before they are stored",
+			count, len(changes), listedCount, decisionCount)
+	}
+	w.isOverloaded.Store(false)
+	n.waitUntil("all expiries are stored", func() bool { return countStored() == decisionCount })
+	if changes, _ = n.readChanges(cursor, -1); len(changes) > 0 {
+		t.Errorf("the later steps make %d changes, expected none", len(changes))
+	}
+}
+
 // BenchmarkVotes has a notary's stamps at the peak, with 64 references each, beside 50 own decisions per second. The
 // oldest decision is committed after all others.
 func BenchmarkVotes(b *testing.B) {
@@ -233,7 +270,9 @@ func BenchmarkVotes(b *testing.B) {
 					b.Error("the oldest decision is not committed")
 				}
 			})
+			_, cursor := n.readChanges("", -1)
 			measure("deadline-ms", func() { stampAll(now + 1000); n.waitForTracker() })
+			measure("deadline-watch-ms", func() { n.readChanges(cursor, -1) })
 			n.stop()
 			must(b, os.RemoveAll(n.directory+"/decisions"))
 			measure("rebuild-ms", func() { n.start(); n.waitForTracker() })
