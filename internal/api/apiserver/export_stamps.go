@@ -103,7 +103,10 @@ func (e *exporter) waitForVotes(ctx context.Context, answer block.ID, rule *deci
 	for age := max(time.Since(target.ExposedAt), 0); ; age += stampPollInterval {
 		covers, err := e.stamps.FindNearest(ctx, query)
 		if err != nil || len(covers) == query.ExpectedCount || age >= maxStampWait {
-			return slices.DeleteFunc(covers, func(cover stamps.Cover) bool { return cover.Minute >= rule.GetDeadlineMinute() }), err
+			return slices.DeleteFunc(
+				covers,
+				func(cover stamps.Cover) bool { return cover.Minute >= rule.GetDeadlineMinute() },
+			), err
 		}
 		if !ctxtime.Sleep(ctx, stampPollInterval) {
 			return nil, ctx.Err()

@@ -227,7 +227,9 @@ func TestCounterpartyThatClosesDifferentlyOnTwoBranchesGetsAtMostOneCommit(t *te
 		}
 
 		revocation := &roster.Revocation{LastGood: original.Block}
-		f.replica.roster.Store(must(f.network.Roster.Apply(f.network.Amend(f.network.Roster, roster.Change{Revoke: revocation}))))
+		f.replica.roster.Store(
+			must(f.network.Roster.Apply(f.network.Amend(f.network.Roster, roster.Change{Revoke: revocation}))),
+		)
 		forked := branch.SignRange(branch.Head().Sequence, branch.Head().Sequence)
 		f.check(testgraph.Store(f.store, [][]*block.HashedRange{{forked}}, time.Now()))
 		f.expectStep(proposer, trade, TradeDisputed, original.Block)
