@@ -293,8 +293,8 @@ class AttestedBlocks:
                 report["state"] = derive_voted_state(rule, answers, votes, self.roster)
                 is_closed = report["state"] in CLOSED_STATES.values()
                 closings = [block_id for block_id in answers if block_id.creator == decision.id.creator]
-                is_complete = all(votes) and not any(self.has_gap_before(closing, decision.id) for closing in closings)
-                notes.add_codes(decision.id, votes_missing=not is_closed, outcome_unproved=is_closed and not is_complete)
+                is_proved = all(votes) and not any(self.has_gap_before(closing, decision.id) for closing in closings)
+                notes.add_codes(decision.id, votes_missing=not is_closed, outcome_unproved=is_closed and not is_proved)
             if proposal.trade:
                 report["trade"] = proposal.trade._asdict()
             answered = {block_id.creator for block_id in answers}
