@@ -33,12 +33,12 @@ func (g *Gate) prefetchTargets(blocked *Entry) {
 	}
 }
 
-// FindArchiveBacklog returns a creator whose pointers to archived blocks exceed its concurrent reads.
-func (g *Gate) FindArchiveBacklog() (creator block.MemberID, isFound bool) {
+// ListArchiveBacklogs returns the creators whose pointers to archived blocks exceed their concurrent reads.
+func (g *Gate) ListArchiveBacklogs() (creators []block.MemberID) {
 	for _, pending := range g.order {
 		if pending.hasArchiveBacklog {
-			return pending.creator, true
+			creators = append(creators, pending.creator)
 		}
 	}
-	return creator, false
+	return creators
 }

@@ -154,8 +154,8 @@ func (s *statusReporter) publishStatus(isBusy bool, now time.Time) {
 		takenAt:           now,
 		peerReports:       s.ownChain.collectReports(s.links.open),
 	}
-	if creator, isFound := s.gate.FindArchiveBacklog(); isFound && status.Archive.Problem == "" {
-		status.Archive.Problem = "member " + creator.String() + " references archived blocks faster than they are read"
+	if creators := s.gate.ListArchiveBacklogs(); len(creators) > 0 && status.Archive.Problem == "" {
+		status.Archive.Problem = "member " + creators[0].String() + " references archived blocks faster than they are read"
 	}
 	previous := s.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.

@@ -44,8 +44,8 @@ type tailer struct {
 	minDuration          time.Duration
 }
 
-// update runs with each maintenance. isLoaded means that blocks arrive continuously, and isPaused that none is stored.
-func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
+// update runs with each maintenance. mayStart needs blocks that arrive continuously. isPaused means that none is stored.
+func (t *tailer) update(mayStart, isPaused bool, now time.Time) {
 	delay := t.pacing.getDelay()
 	interval := min(max(delay, minRoundInterval), maxRoundInterval)
 	source := t.source
@@ -53,7 +53,7 @@ func (t *tailer) update(isLoaded, isPaused bool, now time.Time) {
 		source.tailingFailedAt = now
 	}
 	switch {
-	case source == nil && (!t.pacing.isShortOfTime() || !isLoaded):
+	case source == nil && (!t.pacing.isShortOfTime() || !mayStart):
 	case isPaused || !t.fetcher.MayTail(): // A paused node still takes the own ranges.
 		source = nil
 	case source == nil:

@@ -3,6 +3,8 @@ package routing
 import (
 	"slices"
 	"time"
+
+	"github.com/salvora/blocklace/block"
 )
 
 const (
@@ -51,6 +53,9 @@ func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) <
 // SetBlockedCreators reports the creators whose pending ranges wait for a block that no subscription delivers.
 func (t *Table) SetBlockedCreators(creators []int) { t.blockedCreators = creators }
 
+// SetArchiveBacklogs reports the creators whose pending ranges wait for many reads of the archive.
+func (t *Table) SetArchiveBacklogs(creators []block.MemberID) { t.archiveBacklogs = creators }
+
 // HasDeadlines reports whether Repair has work to do in the near future.
 func (t *Table) HasDeadlines() bool { return len(t.gaps)+len(t.tentativeCreators) > 0 }
 
@@ -84,7 +89,8 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	neighbor, creator := gap.neighbor, &t.creators[gap.creator]
 	canServeLive := neighbor.canServeLive(gap.creator)
 	needsPack := slices.Contains(t.blockedCreators, gap.creator)
-	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
+	awaitsArchive := creator.received >= gap.target && slices.Contains(t.archiveBacklogs, creator.id)
+	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip && !awaitsArchive {
 		neighbor.stalledAt = now
 	}
 	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {

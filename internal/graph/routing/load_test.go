@@ -143,3 +143,21 @@ func TestSuspensionDoesNotOutlastItsCauseDuringALongChain(t *testing.T) {
 	f.SelectParents(f.now)
 	f.expectSubscriptions("parent")
 }
+
+func TestRangesThatWaitForTheArchiveAreNotFetched(t *testing.T) {
+	for _, c := range []struct {
+		backlogs   []block.MemberID
+		advertised uint64
+		expected   bool
+	}{{nil, 10, true}, {[]block.MemberID{creatorID}, 10, false}, {[]block.MemberID{creatorID}, 20, true}} {
+		f := newFixture(t)
+		relay := f.addPeer("relay", 30)
+		f.deliver("relay", 10)
+		f.SetProgress(creatorIndex, 0, 10)
+		f.advertise("relay", c.advertised)
+		f.SetArchiveBacklogs(c.backlogs)
+		if f.advance(2 * stallDelay); relay.IsStalled(f.now) != c.expected {
+			t.Errorf("%+v: IsStalled is %t with 10 blocks pending", c, !c.expected)
+		}
+	}
+}

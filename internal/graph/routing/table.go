@@ -80,6 +80,7 @@ type Table struct {
 	// recentCreators is a superset of those that have a hedge, or have published within quietPeriod.
 	recentCreators  creatorSet
 	blockedCreators []int
+	archiveBacklogs []block.MemberID
 	progressEntries []wire.ProgressEntry // the buffer of Advertise
 	forwarded       wire.Range
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
