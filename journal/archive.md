@@ -47,7 +47,7 @@ needed about ten changed lines between them.
 - Every member [paces its tips and references](old-pointers.md) behind such pointers. The table of options below has the first decision.
 
 **Skipping.** An empty node, or one far behind, asks each sibling for a committed segment that the sibling holds, 768 MiB before the archive's end.
-If the archive up to there has every local block, the node [reads those segments back](bugs/840-skip-discards-last-copy.md), leaves a request file, opens its storage again, and builds its graph from that segment's
+If the archive up to there has every local block, the node [reads those segments back](bugs/840-skip-discards-last-copy.md) unless it has just started empty, leaves a request file, opens its storage again, and builds its graph from that segment's
 state, with the archive's branches. The same code restarts a store whose log was cut inside the shared segments. Skipping to the very end would
 send every pointer to a block of the last minutes, thousands per second, to the store.
 
@@ -111,8 +111,30 @@ The generated histories have full ranges, of 34 bytes per block.
 
 The restart's second had gone to the siblings' backoff, which is now 100 ms while a port is closed. The mover is gone. A restore still fills a second directory, since an old backup can exceed the local disk.
 
-**Not measured:** `outage.json`, `new-member.json`, and a replacement at 500 million blocks after the drain. SeaweedFS did not start on the machine for them. A new member's archive grows by at most a segment per second, so beyond that
-rate its disk fills, and then the rules of a full disk pace it.
+### With SeaweedFS, on VMs of eight cores
+
+`experiments/archive/measure`, one run each unless stated. The first five rows precede the last two fixes below.
+
+| Workload | Result |
+|---|---|
+| `tagged`, window 256 MiB | 3.1 GB archived. At most 212 MiB local with the index, 395 MiB of memory, p99 183 ms |
+| `untagged` | 46.2 bytes per block. Leader 0.016 core, siblings 0.019. `lace check` read 21 million archived and 6 million local blocks in 30 s, with 130 s of CPU |
+| `outage` | p99 210 ms, 280 MiB. The log grew to 1.9 GiB |
+| `replacement-500` | Restart 0.89, 0.88, 0.82 s. Replacement 19.5, 22.5, 22.6 s, with 100 MB of own log after 5.3 to 6.3 s. Drain p99 171 ms, 484 MiB |
+| `replacement-20`, two runs | Replacement 15.2 to 20.7 s, with the own log after 0.7 to 1.8 s. Restart 0.85 to 2.65 s |
+| The same with 88,000 more own records, three runs | Restart 0.63 to 1.05 s. Replacement 16.1, 19.6, 22.3; 16.9, 19.2, 23.3; **22.0, 44.2, 35.9** s, with the own log after 3.6 to 5.6 s, and 10 to 11 in the two slow ones, whose cause I do not know. A generated own log is not finalized, so these nodes did not archive; they would not have skipped either |
+| `new-member`, on 16 shared cores | Both peers read their archives. First receipt 0.3 s. 105 million blocks in 77 s. Its graph reached 2 GiB in a window of 512 MiB, since it archived only 0.7 million blocks/s meanwhile. A serving peer's p99 was **1.2 s**. The audit was cut short |
+
+A replacement fetches the last 768 MiB at either size, and the own log's transfer shares its core. The earlier 44 to 64 s had nothing to do with decisions, of which that workload has none: the drain had not ended.
+
+| Found on the way | Effect |
+|---|---|
+| The first pack after a skip overlaps the floor once per creator, and those 300 reads ran in sequence | A stall of 10.7 s, whenever the floor lay in live traffic. They are now joined |
+| An empty node read back the segments that it fetched while it read back | About 4 s. Within 30 s of a start without blocks it reads nothing back |
+| No subscription replays the own chain, and its repair waited for the packs' inflow to decay | 4 of 14 restarts took 1.26 to 1.77 s. Now 1 of 14 takes 1.08, and the others 0.59 to 0.86 |
+| [A flood of old pointers led to packs](old-pointers.md#packs-undid-it) | |
+
+**Left:** only a full disk paces a new member to its archive. A peer that serves one from its archive gives it all of its core.
 
 ## Traps
 
@@ -129,4 +151,5 @@ rate its disk fills, and then the rules of a full disk pace it.
 - The head of a quiet creator lies below the floor for good. Locating it made witness searches, and the opening of the index, depend on
   the store. `IsStoredBefore` answers from memory.
 - Following a repair must not locate heads through the old, damaged archive. It starts at the floor's own serial.
+- SeaweedFS names sockets in `/tmp` after its ports. Two servers in different network namespaces disturb each other, which is the probable cause of the failures that I blamed on tmpfs.
 - A new SeaweedFS answers its first write at once and delays the second by up to 15 s, which looks like an outage.

@@ -10,7 +10,7 @@ With a tag in every block the local index grew by 24 bytes per block, 93 GB a da
 Each segment has a run whose values are its tiles. A run of level k covers 8^k segments, its values are those segments, and it has 8^k shards by fingerprint. Every upload
 stores one shard of each level, at a serial that a formula gives. So a merge has no schedule, no state and no commit of its own, the sibling's rebuild of the segment verifies it, and no step
 grows with the history. A shard that is not yet written, omitted or damaged is replaced by the eight below it, and a damaged run of level 0 by all of its segment's tiles.
-Damage is repaired like that of tiles. The fingerprint is AES under the ID of the first upload, so no member can aim at one shard.
+Damage is repaired like that of tiles. The fingerprint is a universal hash under the ID of the first upload, so no member can aim at one shard.
 
 **Locally** (`refindex/trim.go`). The oldest file is read beside the rising floor, and deleted once every source in it is archived. Merges stop at a sixteenth of the window, and
 the files count toward it. An index that ends below the floor starts again there. A query from before the first local entry searches the archive first, and can repeat a match.
@@ -49,4 +49,24 @@ I had not planned for it, and it decides a replacement. 5,500 decisions (9,000 i
 | `Coverage`: one pass over two of every 16 segments gives the bound for all pairs of members | 34 s |
 | With the verdicts' tiles read together, and parts of 4,096 rows | 9 s |
 
-That is 600 decisions/s, against 3,500 from a local log, and a member that never answered still costs a full search. **What is left:** a replaced node should copy the states from a sibling.
+That is 600 decisions/s, against 3,500 from a local log, and a member that never answered still costs a full search. So a replaced node [copies the states](state-copy.md), and this path serves a restore.
+
+## The leader's CPU time with tags
+
+The goal is 0.03 core. Profiles of the tagged peak, with everything that the archive causes; one run each, with segments of 16 MiB before and 32 after:
+
+| Cores | Before | After |
+|---|---|---|
+| Building a segment and its index | 0.030 | 0.0225 |
+| Merging, signing and sending | 0.008 | 0.003 |
+| What every node does: reading back, raising the floor, trimming the local index | 0.012 | 0.012 |
+| In all | 0.05 | **0.037** |
+
+`BenchmarkSegment` went from 478 to 332 ns per block. I measured the changes only together; their shares of the earlier profile were: the hash of the content for the request's signature over http 0.003, growing buffers 0.003,
+two of three passes over the bodies 0.003, sorting entries by value 0.002, AES 0.002, and the postings' insertion sort 0.0015. Without tags the total is 0.016. Each further level of the index adds about 0.003 (estimated), so 2 billion blocks cost 0.04 to 0.045.
+
+| What would reach the goal | Why not |
+|---|---|
+| The leader trusts its followers' read-back, 0.006 | It weakens the guard of [750](bugs/750-floor-passes-lost-objects.md) |
+| One buffer for all segments, 0.002 | An upload that has timed out can still be reading it |
+| A follower writes, and the other verifies | The leader would fall to 0.012, and the writer use 0.037 of its 0.08. It needs an election of the writer, and halves the drain. This is the next step |

@@ -31,6 +31,14 @@ Nothing is refused at admission, and a flooder's own appends succeed.
 `flood.json`: the tagged peak with 10% references, a window of 256 MiB, 100 ms per request, and 1,000 old pointers per second for 7 s. One run, whose content audit was cut short.
 The other members' visibility p99 was 143 ms before the flood and 301 ms in the 30 s from its start. All 40,212 appends were acknowledged, the slowest after 26 s.
 
+### Packs undid it
+
+With SeaweedFS, the same workload then had a p99 of 606 ms on the code above, and 564 to 4,208 ms in six runs once slow nodes [tailed](tailing.md) a sibling. The flooder's pending ranges counted as a stall, so each node fetched packs. A pack's pointers are
+read together, with the gaps between them: up to 100 MB/s per node. That made ticks late, the nodes tailed each other, and every member's blocks waited in packs behind the flood's pointers.
+
+Now ranges that are pending and wait for the archive are no stall, and a node with such ranges does not start to tail. The p99 was 134 and 149 ms in two runs on four shared cores, where the same code without these rules had 3,008. I did not measure the two rules apart.
+Pending ranges still expire after 5 s, and one such fetch follows, so a long flood repeats that burst of 2 s.
+
 ## What is left
 
 A node that restarts takes its siblings' holds from the first report of each. My first version did so for a minute, in which three idle nodes prolonged each other's holds by the age of their clocks. A file would miss the last seconds before a crash, and the stored ranges of a long flood take too long to read again.

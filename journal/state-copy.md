@@ -28,6 +28,17 @@ What is not checked is that the sibling has found every verdict and proposal: th
 | Where from | A sibling | The archive: the rows hold salts, which an object store cannot erase in time |
 | The connection | Its own | The cluster link's bulk lane would delay the contents of appends. A third permanent link would fail, and alert, beside the previous release |
 
+## Measurements
+
+`replacement-decisions.json`, 100 decisions/s beside the tagged peak, one run each:
+
+| Replaced after | Copy of the states | Ready after |
+|---|---|---|
+| 150 s, window 128 MiB, with an inbox | 12 MB in 84 ms | 6.9 s. The inbox answered after 5.6 s |
+| 600 s, window 1 GiB | 47 MB in 0.47 s | 19.5 s, of which the own log 6.4 |
+
+Deriving the second row's 60,000 decisions would take about 100 s (calculated). The copy still grows with the own decisions, at 800 bytes each, as the own log does.
+
 ## Traps
 
 - The sibling's main branch of a forked member can be another one ([970](bugs/970-states-of-another-main-branch.md)).
