@@ -50,6 +50,8 @@ type floor struct {
 	byArchived map[archive.BranchKey][]piece
 	// forkSpans bounds each creator's pieces on local fork branches.
 	forkSpans map[block.MemberID]forkSpan
+	// loadedForks is the only part that changes.
+	loadedForks loadedForks
 }
 
 // piece is consecutive blocks that are on one local branch and on one archived branch. The two differ only for a

@@ -125,21 +125,32 @@ func (v View) findForkBranchBelowFloor(f *floor, id block.ID) (uint32, error) {
 	if !f.mayHaveForkBlock(id) || v.Head(id.Creator) == id {
 		return mainBranch, nil
 	}
-	chain := f.state.FindChain(id.Creator)
+	if number, isLoaded := f.loadedForks.find(id); isLoaded {
+		return number, nil
+	}
 	return readBelowFloor(v, f, id, nil, func(reader archive.Reader) (uint32, error) {
-		archived, err := reader.FindForkBranch(chain, id)
-		if err != nil {
-			return mainBranch, err
+		number, err := f.searchArchivedForks(reader, id)
+		if err == nil && v.isOnLoop && !reader.IsCacheOnly {
+			f.loadedForks.put(id, number)
 		}
-		local, _ := f.findLocalBranch(archive.BranchKey{Creator: id.Creator, Number: archived}, id.Sequence)
-		if local == mainBranch || archived != archive.MainBranch {
-			return local, nil
-		}
-		if hash, err := reader.ReadHash(chain, archived, id.Sequence); hash != id.Hash || err != nil {
-			return mainBranch, err
-		}
-		return local, nil
+		return number, err
 	})
+}
+
+func (f *floor) searchArchivedForks(reader archive.Reader, id block.ID) (uint32, error) {
+	chain := f.state.FindChain(id.Creator)
+	archived, err := reader.FindForkBranch(chain, id)
+	if err != nil {
+		return mainBranch, err
+	}
+	local, _ := f.findLocalBranch(archive.BranchKey{Creator: id.Creator, Number: archived}, id.Sequence)
+	if local == mainBranch || archived != archive.MainBranch {
+		return local, nil
+	}
+	if hash, err := reader.ReadHash(chain, archived, id.Sequence); hash != id.Hash || err != nil {
+		return mainBranch, err
+	}
+	return local, nil
 }
 
 // trimRecord removes the blocks below the floor from a local record, and reports whether any block remains. It accepts

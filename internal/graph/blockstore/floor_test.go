@@ -296,6 +296,38 @@ func TestViewOfAnEventLoopNeverWaitsForTheArchive(t *testing.T) {
 	}
 }
 
+func TestEventLoopFindsABlockAmongMoreArchivedForksThanTheCacheHolds(t *testing.T) {
+	t.Parallel()
+	f := newFloorFixture(t, 1, 2)
+	f.raiseFloorFully()
+	f.archive.CacheBytes = 1
+	f.reopen()
+	var loads []func() error
+	f.store.OnArchiveMiss(func(miss blockstore.ArchiveMiss) { loads = append(loads, miss.Load) })
+	view, forkLoadCount := f.store.Committed().WithArchiveBudget(), 0
+	for _, header := range f.graph.Headers {
+		absent := header.ID()
+		absent.Hash[0]++
+		for id, expected := range map[block.ID]bool{header.ID(): true, absent: false} {
+			isHeld, err := view.Contains(id)
+			// One load searches the forks, and another reads the main branch.
+			for attempt := 0; attempt < 2 && len(loads) > 0; attempt++ {
+				if must(0, loads[0]()); view.HasForks(id.Creator) {
+					forkLoadCount++
+				}
+				loads = nil
+				isHeld, err = view.Contains(id)
+			}
+			if err != nil || isHeld != expected {
+				t.Fatalf("Contains(%s) = %t, %v after its loads, expected %t", id, isHeld, err, expected)
+			}
+		}
+	}
+	if forkLoadCount == 0 {
+		t.Error("no block of a forked creator has needed the archive")
+	}
+}
+
 func TestLocalBlocksNeedNoArchive(t *testing.T) {
 	t.Parallel()
 	f := newFloorFixture(t, 2, 0)

@@ -25,6 +25,8 @@ type Archive struct {
 	// Checkpoint is the committed one.
 	Checkpoint archive.Checkpoint
 	Owner      block.MemberID
+	// CacheBytes applies to the next calls of Open.
+	CacheBytes int
 
 	members     *roster.Roster
 	uploadCount uint64
@@ -32,14 +34,14 @@ type Archive struct {
 
 // NewArchive returns an empty archive.
 func NewArchive(members *roster.Roster) *Archive {
-	return &Archive{Objects: faultystore.New(), members: members}
+	return &Archive{Objects: faultystore.New(), CacheBytes: archive.DefaultCacheBytes, members: members}
 }
 
 // Open returns one node's handle, with an empty cache.
 func (a *Archive) Open() *archive.Archive {
 	return archive.New(
 		context.Background(),
-		archive.Options{Store: a.Objects, Directory: "test", Owner: a.Owner, CacheBytes: archive.DefaultCacheBytes},
+		archive.Options{Store: a.Objects, Directory: "test", Owner: a.Owner, CacheBytes: a.CacheBytes},
 	)
 }
 
