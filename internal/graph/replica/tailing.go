@@ -26,6 +26,8 @@ const (
 	// relapsePeriod, it waits twice as long before the next attempt.
 	minTailingDuration, maxTailingDuration = 2 * time.Second, 64 * time.Second
 	relapsePeriod                          = 10 * time.Second
+	// floodRetention spans the start of the next measurement of the creators' rates.
+	floodRetention = 2 * time.Second
 	// A source that sends nothing for sourceTimeout beyond its rounds is avoided for sourceBackoff.
 	sourceTimeout, sourceBackoff = 300 * time.Millisecond, 3 * time.Second
 )
@@ -41,6 +43,7 @@ type tailer struct {
 	// source is nil unless the node is tailing.
 	source               *connection
 	startedAt, stoppedAt time.Time
+	floodSeenAt          time.Time
 	minDuration          time.Duration
 }
 
@@ -54,6 +57,9 @@ func (t *tailer) update(mayStart, isPaused bool, now time.Time) {
 	}
 	switch {
 	case source == nil && (!t.pacing.isShortOfTime() || !mayStart):
+	case t.table.Backlog.HasFlood(): // In the order of a log, all other creators would wait behind it.
+		source, t.floodSeenAt = nil, now
+	case now.Sub(t.floodSeenAt).Abs() < floodRetention:
 	case isPaused || !t.fetcher.MayTail(): // A paused node still takes the own ranges.
 		source = nil
 	case source == nil:

@@ -145,6 +145,19 @@ func TestTailingNodeGetsTheProofAndBothBranchesOfAFork(t *testing.T) {
 	m.expectExposed(0, []*node{slow}, chain.Head(), fork.Head(), m.chains[offender].Head())
 }
 
+func TestNodeDoesNotTailDuringAFlood(t *testing.T) {
+	m, slow, _ := startTailing(t)
+	for index := range 150 {
+		m.publish(1, 250)
+		if m.runSteadyLoad(20*time.Millisecond, slow); index >= 90 && slow.tailer.source != nil {
+			t.Fatalf("the node tails after %d ranges of a flood", index)
+		}
+	}
+	if m.runSteadyLoad(floodRetention+2*time.Second, slow); slow.tailer.source == nil {
+		t.Error("the node does not tail after the flood")
+	}
+}
+
 func TestNoNodeTailsASiblingThatIsAsSlowOrOfVersion4(t *testing.T) {
 	for name, prepare := range map[string]func(*mesh){
 		"as slow": func(m *mesh) {

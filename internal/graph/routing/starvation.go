@@ -32,6 +32,22 @@ func (s *starvation) update(t *Table, now time.Time) {
 	}
 }
 
+// floodBlockCount is 50 times a member's peak rate per second.
+const floodBlockCount = MaxLiveGapPerCreator / 2
+
+// HasFlood reports that one creator has added floodBlockCount blocks within the last loadInterval, or has as many more
+// at a sibling.
+func (b *Backlog) HasFlood() bool {
+	for index := range b.table.creators {
+		if creator := &b.table.creators[index]; creator.committed > creator.measuredSequence+floodBlockCount {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.table.neighbors, func(neighbor *Neighbor) bool {
+		return neighbor.isSibling && neighbor.FindLargestCreatorLead() > floodBlockCount
+	})
+}
+
 // isBehindBy reports whether a sibling or most peers lead by over blockCount, apart from one creator, which may flood.
 // Standby links advertise too seldom for that.
 func isBehindBy(neighbors []*Neighbor, blockCount uint64) bool {
