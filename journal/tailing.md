@@ -78,6 +78,14 @@ kept it from reading the clock, so the nodes got up to 19%. With the tool on a c
 The siblings were 2.4 s behind the node that fetched, and then fetched from peers too. They now ask it at once, wait twice as long before they try a peer, and find its packs cached for 5 s instead of 2.
 A node answers no handshake that its dialer has given up, and decodes a pack's extensions in place. These were measured only together: 9.5, 10.2, 10.2 and 7.4 s.
 
+| The whole workload, alone on an idle 32-core VM, at `a4490b10`; limits in parentheses | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Longest visibility before the partition, s (3) | 2.7 | 2.0 | 2.1 |
+| Catch-up, s (10) | **11.8** | 7.1 | 7.8 |
+| Longest visibility after it, s (3) | 2.5 | 2.0 | 2.2 |
+
+The first run of that VM failed, probably because its memory had never been touched. Three runs at once had taken 13 to 18 s before.
+
 | Rejected | Result |
 |---|---|
 | Quiet links during a long backlog ([patch](experiments/tailing/quiet-long-backlog.patch)) | 9.4 and 10.9 s |
@@ -86,7 +94,13 @@ A node answers no handshake that its dialer has given up, and decodes a pack's e
 ## The burst and the partition of `uneven-165.json`
 
 **Not reproduced.** One organization with a node at 30% in the model caught up 3.6 s after a partition of 20 s and 0.4 s after the burst, and 3.8 and 0.5 s before this work. With 85, 70 and 45%, no node was over 1.7 s behind in the burst.
-The earlier code left 2.9 s of the tunnel's time unpaid in the burst, and tailing none, so a VM may gain more.
+The earlier code left 2.9 s of the tunnel's time unpaid in the burst, and tailing none, so a VM may gain more. Six real organizations on the idle VM, three of them on 40% of their cores and two
+in the partition, took 4.8 and 0.3 s, with a p99 of 245 ms afterwards (one run, whose audit was cut short).
+
+## A flood
+
+`forks.json` passed at `a4490b10`, but `coalition.json` had a p99 of 1,676 ms, against 500. The last node was up to 2 s late in the flood's first five seconds, and four nodes had tailed. A log
+puts every creator behind the flood, which subscriptions do not. So no node now tails while one creator adds over 8,192 blocks per second.
 
 ## What stands in the way
 
