@@ -461,3 +461,15 @@ func TestAppendsOfOneNodeKeepTheirOrderAcrossAChangeOfLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRecordGetsItsCredentialBehindAnItemWithoutABlock(t *testing.T) {
+	c := startCluster(t, 1)
+	leader := c.findLeader()
+	// The later requests share an entry while the first ones are in flight.
+	for range 8 {
+		leader.CommitArchiveCheckpoint("", "checkpoint", func(error) {})
+	}
+	if result := leader.tryAppend(c.newRequest()); result.Err != nil || result.ID.Sequence != 1 {
+		t.Errorf("the first append returns %s and %v, expected block 1", result.ID, result.Err)
+	}
+}

@@ -34,7 +34,7 @@ type proposer struct {
 	isRotationUnpublished func() bool
 	// getPublicationTime returns when the leader next publishes, if it then has new blocks.
 	getPublicationTime func() time.Time
-	// completeProposal returns the first proposal of an entry with what only the leader knows.
+	// completeProposal returns an entry's first proposal of a block with what only the leader knows.
 	completeProposal func(*ownchain.Proposal) *ownchain.Proposal
 
 	// unsent wait for a leader, and sent for their outcome in order of serial.
@@ -275,7 +275,9 @@ func (p *proposer) proposeEntry() (hasMore bool, _ error) {
 	if selected[0].isRotation() {
 		p.rotationIndex = lastIndex + 1
 	}
-	batch[0] = p.completeProposal(batch[0])
+	if i := slices.IndexFunc(batch, func(next *ownchain.Proposal) bool { return !needsNoSignature(next) }); i >= 0 {
+		batch[i] = p.completeProposal(batch[i])
+	}
 	entry.Data = ownchain.EncodeEntry(batch...)
 	if isProposed, err := p.node.Propose(entry); !isProposed || err != nil {
 		return false, err
