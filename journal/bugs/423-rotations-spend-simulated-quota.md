@@ -14,3 +14,5 @@
 - **Again in seed 3002840** (at 009f6e02). It rotates 54 times in 5 s, and appends resume 11.7 s after the faults, within the refill time of 15.3 s. The check
   of a lasting node failure, unlike the final one, allows no such time. It is unchanged, so such seeds still fail, about one in 10,000.
   `rotations_delay_appends.py` in `testdata/known-issues` is expected to fail.
+- **And in seed 9000793.** Its organization is unconfirmed until after the faults, and then uses 1.5 MB of its 1 MiB limit within half a second, which is the price of 46 keys. The final check
+  allows 0.9 s for the refill, by the keys that existed when the faults ended, and misses by about 0.3 s. That the rest were queued rotations is inferred from those sizes.
