@@ -50,7 +50,8 @@ func (c *Client) BatchAppend(
 
 // StartBatchAppend sends a batch and returns a function that completes it as BatchAppend does, so
 // that one goroutine can keep several batches in progress. Batches enter the chain in the order of
-// these calls, unless the client changes nodes meanwhile or an earlier batch has references. So they are not hedged.
+// these calls, unless one has to be repeated at another node or an earlier batch has references. So they are not
+// hedged, and move to a better node only while none is unanswered.
 func (c *Client) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
@@ -111,16 +112,39 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 	a.refusal = cmp.Or(a.refusal,
 		lacev1.CheckLimit("number of records", len(a.records), lacev1.MaxBatchRecords),
 		lacev1.CheckLimit("request size in bytes", a.size, lacev1.MaxRequestBytes))
-	if a.isLarge() {
+	switch {
+	case a.refusal != nil:
+	case a.isOrdered:
+		a.sendInOrder()
+	case a.isLarge():
 		a.retry.selectLeader()
-	} else if !a.isOrdered && a.refusal == nil {
+		a.send()
+	default:
 		a.retry.index = a.retry.client.selectAppendTarget(a.retry.index)
 		a.countedAt = a.retry.node()
 		a.countedAt.pendingRecordCount.Add(int32(len(a.records)))
-	}
-	if a.refusal == nil {
 		a.send()
 	}
+}
+
+// orderedAttempt is the first attempt of a call of StartBatchAppend, without its records.
+type orderedAttempt struct {
+	nodeIndex int
+	done      <-chan struct{}
+}
+
+// sendInOrder uses the node of the previous ordered call until that has its answer. At another it could overtake it.
+func (a *appendCall) sendInOrder() {
+	c := a.retry.client
+	if previous := c.lastOrdered.Load(); previous != nil {
+		select {
+		case <-previous.done:
+		default:
+			a.retry.index = previous.nodeIndex
+		}
+	}
+	a.send()
+	c.lastOrdered.Store(&orderedAttempt{a.attempt.nodeIndex, a.attempt.part.done})
 }
 
 // isLarge reports that the call takes a stream of its own kind, so that no small one waits for its transfer.

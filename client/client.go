@@ -66,6 +66,8 @@ type Client struct {
 	outage     *outageGate
 	// followerReadAt is the Unix time, in nanoseconds, at which a follower last won a hedged read or got the reads.
 	followerReadAt atomic.Int64
+	// lastOrdered is nil before the first call of StartBatchAppend.
+	lastOrdered atomic.Pointer[orderedAttempt]
 	// comparedAt is the start of the last comparison of two nodes, or nil.
 	comparedAt atomic.Pointer[time.Time]
 

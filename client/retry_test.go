@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -194,5 +195,27 @@ func TestNodeIsTriedAgainAfterTheClockHasGoneBack(t *testing.T) {
 	); !failed.isAvoided(end.Add(-time.Second)) ||
 		failed.isAvoided(end.Add(-time.Hour)) {
 		t.Error("the node is not avoided for exactly the last seconds before the end")
+	}
+}
+
+func TestOrderedBatchFollowsAnUnansweredOneToItsNode(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.leader.Store(1)
+	api := cluster.newClient(t, Options{FailoverTimeout: time.Minute})
+	request := &lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{{}}}
+	cluster.nodes[0].pause.Lock()
+	waitForFirst := api.StartBatchAppend(request)
+	api.preferred.Store(1) // as after a leader hint, or another call's hedge
+	waitForSecond := api.StartBatchAppend(request)
+	cluster.nodes[0].pause.Unlock()
+	_, firstErr := waitForFirst(t.Context())
+	_, secondErr := waitForSecond(t.Context())
+	_, thirdErr := api.StartBatchAppend(request)(t.Context())
+	if err := errors.Join(firstErr, secondErr, thirdErr); err != nil {
+		t.Fatal(err)
+	}
+	counts := [...]int64{cluster.nodes[0].recordCount.Load(), cluster.nodes[1].recordCount.Load()}
+	if counts != [...]int64{2, 1} {
+		t.Errorf("nodes 0 and 1 got %v records, expected the two overlapping ones and then the third", counts)
 	}
 }
