@@ -122,7 +122,8 @@ The restart's second had gone to the siblings' backoff, which is now 100 ms whil
 | `outage` | p99 210 ms, 280 MiB. The log grew to 1.9 GiB |
 | `replacement-500` | Restart 0.89, 0.88, 0.82 s. Replacement 19.5, 22.5, 22.6 s, with 100 MB of own log after 5.3 to 6.3 s. Drain p99 171 ms, 484 MiB |
 | `replacement-20`, two runs | Replacement 15.2 to 20.7 s, with the own log after 0.7 to 1.8 s. Restart 0.85 to 2.65 s |
-| The same with 88,000 more own records, three runs | Restart 0.63 to 1.05 s. Replacement 16.1, 19.6, 22.3; 16.9, 19.2, 23.3; **22.0, 44.2, 35.9** s, with the own log after 3.6 to 5.6 s, and 10 to 11 in the two slow ones, whose cause I do not know. A generated own log is not finalized, so these nodes did not archive; they would not have skipped either |
+| The same on the final code, four cores of a faster machine | Replacement 9.7, 9.1, 13.3 s. Restart 0.61, 0.75, 0.58 s |
+| On the VMs with 88,000 more own records, three runs | Restart 0.63 to 1.05 s. Replacement 16.1, 19.6, 22.3; 16.9, 19.2, 23.3; **22.0, 44.2, 35.9** s, with the own log after 3.6 to 5.6 s, and 10 to 11 in the two slow ones, whose cause I do not know. A generated own log is not finalized, so these nodes did not archive; they would not have skipped either |
 | `new-member`, on 16 shared cores | Both peers read their archives. First receipt 0.3 s. 105 million blocks in 77 s. Its graph reached 2 GiB in a window of 512 MiB, since it archived only 0.7 million blocks/s meanwhile. A serving peer's p99 was **1.2 s**. The audit was cut short |
 
 A replacement fetches the last 768 MiB at either size, and the own log's transfer shares its core. The earlier 44 to 64 s had nothing to do with decisions, of which that workload has none: the drain had not ended.

@@ -37,7 +37,10 @@ With SeaweedFS, the same workload then had a p99 of 606 ms on the code above, an
 read together, with the gaps between them: up to 100 MB/s per node. That made ticks late, the nodes tailed each other, and every member's blocks waited in packs behind the flood's pointers.
 
 Now ranges that are pending and wait for the archive are no stall, and a node with such ranges does not start to tail. The p99 was 134 and 149 ms in two runs on four shared cores, where the same code without these rules had 3,008. I did not measure the two rules apart.
-Pending ranges still expire after 5 s, and one such fetch follows, so a long flood repeats that burst of 2 s.
+Pending ranges still expire after 5 s, and such a fetch follows. **A flood of 45 s therefore has a p99 of 10.6 s** (one run; the store shared a core with `lacebench`, and took up to 1.3 s per request during those fetches). Nodes began to tail after 40 s.
+
+Not built: ranges that wait for the archive should not expire, and a fetch should limit a creator with such a backlog (`FetchRequest.Limits`) until only its own blocks are missing. A pack's reads should also join fewer gaps than 256 KiB.
+To reproduce it, end the second stream of `flood.json` at 260 s.
 
 ## What is left
 
