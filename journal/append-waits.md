@@ -64,6 +64,9 @@ load average at 50, so it gives no CPU time.
 | One inversion for a round's receipts | A quarter of a signature, only in large rounds | Not built: it needs signing code of our own |
 | One response for a batch's independent records | 2 ms/s in the mixed peak | The API promises one each |
 
+The profiles of 21 nodes on VMs agree. Of a node's CPU time, the own chain's loop is 14%, its log's writes 3.4%, and all of `net/http` with the API's handlers and system calls about 9%, a part of
+it the benchmark's frontier watch. The goroutine that only passes HTTP/2 frames on is 1.2%.
+
 ## The median on VMs
 
 21 one-core VMs, `steady-165.json` with 7 organizations, and [these switches](experiments/append-waits/switches.patch). In ms, one value per run.
