@@ -31,7 +31,8 @@ On a quiet 32-core VM, three runs each. The first row ran alone, the next two si
 | All but the stored states' reads | 0.368; 0.369; 0.358 | 180 to 185 | 68; 61; 60 | 71; 66; 62 |
 | **All**, and `05409b41`, which saves about 100 packets per second | 0.323; 0.315; 0.322 | 180 to 185 | 63; 60; 59 | 67; 63; 65 |
 
-So the earlier fix of the stall had already cured the latencies.
+So the earlier fix of the stall had already cured the latencies. The side-by-side runs cut their audit short. `7f7faf77`, alone and with the whole audit, passed three of three:
+0.329, 0.303 and 0.337 core, with p99s of 55 to 60 ms for acknowledgements and 58 to 64 for erasures. The margin is 4% in the worst of them.
 
 ### Why an erasure needs no barrier
 
@@ -95,7 +96,14 @@ the proxy's round trip and the fsync, and the client's hold probably most of the
 
 `latency-20.json` waits for the one disk of its 60 nodes. They make 5,800 fsyncs per second of their own logs besides those of the graphs, each of which takes 1.8 ms, and over 4 ms in 3% of the cases.
 An append waits for up to two on each of two nodes. The p99 was 15.0 and 15.6 ms before, 11.9 and 16.1 after, and **6.8 on tmpfs**. The hosts withheld 0.7 to 2.2 cores in those runs, and the
-generator alone was 2 to 3 ms late at p99.
+generator alone was 2 to 3 ms late at p99. `7f7faf77` had 14.3, 16.6 and 14.1, so **that limit is still missed**.
+
+## What remains
+
+- The median on VMs, about 7 ms against 6. Moving the leadership to the VM with the shortest log writes is untried.
+- A second concurrent write of the log would shorten the tail where the disk has room, but not on a shared one.
+- Random seeds reach clearances but no refusal of a tentative entry, which only `standing_check_test.go` covers. A refusal can cost an election, now also between near siblings.
+- The page tree has no cache of nodes, and a party's first search for a foreign proposal's verdicts probes the filters of old index files.
 
 ## Wrong guesses
 

@@ -92,7 +92,7 @@ With that bounded, [the run](experiments/decision-load/run_long_peak) of `00d1c0
 
 Only the erasures miss the 10%, at 13%. Profiles and traces were taken within both windows. They show the first two of these, and the code the third. None of them yielded:
 
-| What grew | Change, made after that run |
+| What grew | Change, which no long run has measured yet |
 |---|---|
 | The cache of verdict searches filled for ten minutes, and a collection of garbage went from 7 to 13 ms of CPU time. The siblings' stayed at 6 | Its generations also end after 30 s |
 | The scan for the counterparties took 14 ms, every 10 s, and a transaction's writes up to 11 | The page tree yields at each node |
