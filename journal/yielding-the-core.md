@@ -45,6 +45,20 @@ On 21 VMs, alternately, with the [savings of CPU time](cold-caches.md) and befor
 
 The hosts were kinder to the second row, so the gain there is 1 to 2 ms at the median.
 
+## Many nodes on many cores
+
+`latency-20.json` on a 32-core VM has 60 nodes with one P each. With the variants alternating, its median acknowledgement was 3.8 and 3.3 ms as before, 3.7 and 3.2 with the new yields to goroutines, and 3.5 and 3.0 with
+`sched_yield` too. The p99s were 15.0 and 7.6, 9.3 and 7.8, and 12.5 and 10.2, which a few stalls decide; two longer runs of three organizations on four cores showed no longer tail with `sched_yield`.
+
+**The workload's result follows the host**, and the final code has not passed it:
+
+| Code | Cores withheld | Visibility p99, ms (130) | Acknowledgement p99, ms (10) |
+|---|---|---|---|
+| The alternating variants | 0.06; 0.3 | 117; 123 | 8.2; 11.9 |
+| `7f7faf77` | 0.9; 2.2; 2.7 | 129; 129; 134 | 14; 14; 17 |
+| `0838b63f` | 3.9; 4.9; 5.2 | 248; 230; 204 | 64; 63; 46 |
+| `9537290a`, before these changes, alternately with that | 2.9; 2.9; 4.9 | 264; 178; 207 | 56; 36; 46 |
+
 ## Costs
 
 - **Parking at every yield cost 5 to 14 ms of CPU time per second** at 100 to 150 µs. One `ppoll` of the runtime's epoll descriptor now says whether that is needed, which left about 1 in two runs, within their noise of 5. The
