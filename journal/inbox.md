@@ -35,6 +35,16 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 - The first search cost up to 0.020 core, and 0.034 with a watch. It allocated for each test of an address, and searched every proposer's
   entries for each page.
 
+## With two tags on every verdict
+
+A trade's proposal, approval and commit now all have two tags, so a peak of nothing but trades has three times the tests of an address and three times the second tags.
+That misses the limit: 0.037 core for 0.02, and 0.051 for 0.05 with a watch ([table](../docs/performance.md#inbox)). The search alone stays within both.
+
+- The index's sorter missed the cache at each entry. Copying 64 entries in one loop took that function from 0.012 to 0.003 core. Merging a range's references and tags
+  replaced a sort of 0.002. One earlier run against three later ones shows no gain in the totals, which vary by a fifth on this shared machine.
+- The index takes 450 ns for each second tag, which is the whole limit. It cannot omit them: by the released format any tag of a block can give a verdict, so a dishonest
+  member could put one second, and nodes would differ from verifiers. That needs an activated format in which only the first of two tags counts.
+
 ## What is left
 
 - A replaced node searches all blocks since the oldest key, up to 14 days. An encrypted snapshot in the archive would end that. Since
