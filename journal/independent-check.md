@@ -484,3 +484,20 @@ Two lessons:
 - `strace` cannot stall the fsync of a one-core node, which makes no such system call. A FUSE volume can.
 - The record has only answers, so it cannot show that a node has deleted the last local copy of what its archive has lost while a peer
   still supplies it. A second reader found that ([750](bugs/750-floor-passes-lost-objects.md)).
+
+## Forcing the rare paths
+
+A healthy devnet seldom tails, copies an inbox or sends a decision's cursor suffix. So a model that had written none of them built `lace` with an overlay: the nodes took turns to tail for 9 s each, two at once
+in every fourth turn, and the two thresholds were 600 blocks and one byte. Three runs of `lacecheck` with 47 faults, among them forks, restores, archives and the upgrade from `e5fe6420`, had no violation.
+The simulator on that build found [1001](bugs/1001-archived-forks-exceed-the-cache.md) and [1002](bugs/1002-first-record-behind-a-checkpoint-is-invalid.md) in 575 seeds of `TestSeedsWithArchives`.
+Neither needs tailing, so that test deserves as many new seeds as `TestSeeds`.
+
+| Tried on real processes | Result |
+|---|---|
+| 30 copies of the decision states under 130 decisions/s, with the source killed, paused, cut off or damaged, or the receiver killed | Equal lists, each change of 21,000 decisions once in two moving watches, and no erased salt left |
+| The source of a tailing node is killed, wiped, paused, cut off or full; two or three nodes are slow | Blocks arrive within 0.9 s |
+| The only path from a member leads through a tailing node | 2 to 2.6 s for each block, since only a hedge fetches it |
+| Three restores with lost approvals and dishonest duplicates, a wipe and a rebuilt key index | No second approval |
+| `Erase` with a continuous backup | 45 ms, and 3 s in a partition. 900 at once delay no append |
+
+The check `trades` was added then. Its author had read the inbox's code, so it is less independent than the others.
