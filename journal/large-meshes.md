@@ -42,6 +42,16 @@ simulated members on four cores of a busy machine, with the CPU's load ignored. 
 
 Two Ps added 0.3 and 1 ms to the acknowledgement's p99, which is as near to its limit as the CPU time is, and a catch-up [needs the spare ones](catch-up-pipeline.md).
 
+## Figures
+
+`6e6ad131`, alone on an idle 32-core VM. **Each workload passed two runs of three.** The visibility held in all.
+
+| | Visibility p99, ms | Acknowledgement p99, ms (20) | Busiest node, cores (0.8) |
+|---|---|---|---|
+| `members-1000` (200) | 193, 159, 160 | 16.6, 16.0, 15.2 | **Just over 0.80** while the host withheld 0.1 core; 0.78, 0.77 |
+| `members-3000` (400) | 339, 339, 341 | **20.4**, 16.6, 19.3 | 0.78 in each |
+| 2,000 members, a Zipf exponent of 0.5, and 45,000, then 15,000, then 60,000 blocks/s; one run | 321, after 419 with the longer hold alone | 14.2 | 0.68 |
+
 ## What an append waits for
 
 With 1,000 members the acknowledgement takes 8 ms at the median. The node's part is 5.7 ms on average, of which 5.5 are the commit: a round trip of 2.8 ms through the link proxy,
@@ -70,6 +80,6 @@ The last step, with the counter and the check, took that node from 0.115 to 0.09
 
 ## What stands in the way
 
-- **The margins are thin.** The leader's loop takes 0.4 core and its 1,000 appends/s 0.2 more than a follower, so a host that withholds 0.2 of its 32 cores fails the CPU time and the acknowledgement.
+- **The margins are thin.** The leader's loop takes 0.4 core and its 1,000 appends/s 0.2 more than a follower, so a host that withholds 0.1 of its 32 cores fails the CPU time. With 3,000 members, the acknowledgement's p99 varies from 17 to 20.4 ms on a quiet host, for no known reason.
 - Signatures are 0.15 core at 7,000 ranges/s. Tables of 4 bits for all 3,000 keys would save about 0.03 by calculation, for 75 MiB more. Verifying once per organization would save 0.1, but a node would trust its siblings.
 - **One slow node still keeps the whole mesh at the base rate**, and among 9,000 real nodes there will always be one. These figures are best cases until a slow node can take ranges merged over seconds.

@@ -10,14 +10,14 @@ that the second entry caused, except [a line that suddenly fills](full-line.md).
 | `catch-up-dense`, `-deep`, `-sparse` | Passed | 3.1, 2.7 and 5.0 s (10); acknowledgement p99 14, 9 and 17 ms (50) |
 | `peak-30` | **Failed**, as it did with one entry | Acknowledgement p99 21.3 ms (20), visibility p99 189 (300). The host withheld 0.6 core |
 | `forks` | Passed; **failed** while the host withheld 8.7 cores | Visibility p99 162 ms, and 752 (400); proof in 0.14 and 0.45 s (1.5) |
-| `coalition` | Passed | Honest visibility p99 337 ms (500) |
+| `coalition` | Passed | Honest visibility p99 337 ms, and 433 at `6e6ad131` (500) |
 | `node-faults`, `erasure`, `returning-creator`, side by side | Passed | Longest acknowledgement 0.47 s (2); erasure p99 48 ms (50); catch-up 6.8 s (10) and 36 s (60) |
 | `mixed-faults`, `slow-member`, side by side | Passed | Longest acknowledgement 0.36 and 1.14 s (2) |
 | `leader-faults`, once alone and three side by side | Passed | Longest acknowledgement 185 to 207 ms after a kill, and 324 to 347 after a pause or partition (400) |
 | `six-regions`, `six-regions-loss` | Passed | Visibility p99 215 ms, 78 beyond the best path (100); 216 with 0.1% loss (500) |
 | `lagging-leader`, `link-faults`, `power-faults`, `decision-faults`, `rolling-upgrade`, on four cores | Passed | |
 
-On four cores, `erasure`, `returning-creator`, `mixed-faults` and `old-history` miss their limits on time. The split and the return had six real organizations beside simulated members, and
+`withholding`, `busy-member`, `read-overload` and `regions-24` did not run, and `old-history` only on four cores. There, `erasure`, `returning-creator`, `mixed-faults` and it miss their limits on time. The split and the return had six real organizations beside simulated members, and
 bytes per block would fail the limits from before the second entry.
 
 ## The failover after a kill
