@@ -101,6 +101,7 @@ in the partition, took 4.8 and 0.3 s, with a p99 of 245 ms afterwards (one run, 
 
 `forks.json` passed at `a4490b10`, but `coalition.json` had a p99 of 1,676 ms, against 500. The last node was up to 2 s late in the flood's first five seconds, and four nodes had tailed. A log
 puts every creator behind the flood, which subscriptions do not. So no node now tails while one creator adds over 8,192 blocks per second.
+With that, one run passed with 433 ms. But one before it had passed too, with 337, so the cause is inferred.
 
 ## What stands in the way
 
