@@ -16,3 +16,4 @@
   `rotations_delay_appends.py` in `testdata/known-issues` is expected to fail.
 - **And in seed 9000793.** Its organization is unconfirmed until after the faults, and then uses 1.5 MB of its 1 MiB limit within half a second, which is the price of 46 keys. The final check
   allows 0.9 s for the refill, by the keys that existed when the faults ended, and misses by about 0.3 s. That the rest were queued rotations is inferred from those sizes.
+- **And in seeds 9105083 and 9108278,** which fail like 3002840, with 1.9 and 1.6 MB used. So the rate is nearer 3 in 10,000.

@@ -438,3 +438,11 @@ func TestOutdatedNodeKeepsTheLastCopyOfLostTiles(t *testing.T) {
 	o.restartWithoutCaches()
 	s.CheckFinalState()
 }
+
+// Each read of an archived fork ends the fetch that needs it, and the next fetch follows after a delay.
+func TestNodeCatchesUpInTimeBesideManyArchivedForks(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	RunArchivedSeed(t, 9301412, getLog())
+}
