@@ -84,3 +84,20 @@ func TestFinalizationNeedsThreeNodesAndOutlastsEachDisk(t *testing.T) {
 	}
 	s.CheckFinalState()
 }
+
+func runKnownMixedSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	RunMixedSeed(t, seed, getLog())
+}
+
+// Such a restore keeps the empty cluster ID, so nothing tells the earlier disk from a current one.
+func TestDiskFromBeforeARestoreAtMixedVersionsStopsNoSibling(t *testing.T) {
+	runKnownMixedSeed(t, 9400520)
+}
+
+func TestFirstStartEndsBesideANodeThatItsSiblingsTakeForReplaced(t *testing.T) {
+	runKnownMixedSeed(t, 9400988)
+}
