@@ -6,3 +6,5 @@
 - **Fix.** An ordered batch follows the previous one to its node until that has its answer.
 - **Test.** client `TestOrderedBatchFollowsAnUnansweredOneToItsNode`, which fails without the fix.
 - **Cost.** A stream that always has a batch in progress stays at a slower node, until that fails or is not ready. A batch that must be repeated can still be overtaken.
+- **That was not the whole cause.** The test failed again with that fix. The log shows no election; a batch that the client repeated is the likely reason, but was not observed.
+  The gateway now sends a stream's ordered records one batch at a time, which no repetition can reorder. That costs a round trip per ordered batch, and was not timed. Independent records still overlap.

@@ -45,6 +45,7 @@ func (s service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStre
 		}
 	}
 	var batches sync.WaitGroup
+	var orderedDone <-chan struct{}
 	for {
 		request, err := stream.Receive()
 		if err == nil {
@@ -57,7 +58,7 @@ func (s service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStre
 			}
 			return err
 		}
-		memory, parts := admission.GetCall(ctx).TakeRequest(), s.startBatch(ctx, request, send)
+		memory, parts := admission.GetCall(ctx).TakeRequest(), s.startBatch(ctx, request, &orderedDone, send)
 		batches.Go(func() {
 			parts.Wait()
 			memory.Encoding.Release()
@@ -66,10 +67,11 @@ func (s service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStre
 	}
 }
 
-// startBatch has put the ordered records behind those of earlier batches when it returns. It calls send once for those,
-// and once for each independent record.
+// startBatch calls send once for the ordered records, and once for each independent one. The former wait for orderedDone
+// and replace it, because the client may repeat an earlier batch, which a pipelined one would overtake.
 func (s service) startBatch(
-	ctx context.Context, request *lacev1.StreamAppendRequest, send func(*lacev1.StreamAppendResponse),
+	ctx context.Context, request *lacev1.StreamAppendRequest, orderedDone *<-chan struct{},
+	send func(*lacev1.StreamAppendResponse),
 ) *sync.WaitGroup {
 	parts, records := new(sync.WaitGroup), request.GetRecords()
 	startPart := func(firstIndex, count int, wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
@@ -84,7 +86,15 @@ func (s service) startBatch(
 	}
 	orderedCount := len(records) - int(request.GetIndependentCount())
 	if orderedCount > 0 || len(records) == 0 {
-		startPart(0, orderedCount, s.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records[:orderedCount]}))
+		previousDone, done := *orderedDone, make(chan struct{})
+		*orderedDone = done
+		startPart(0, orderedCount, func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+			defer close(done)
+			if previousDone != nil {
+				<-previousDone // The end of ctx ends that call too.
+			}
+			return s.BatchAppend(ctx, &lacev1.BatchAppendRequest{Records: records[:orderedCount]})
+		})
 	}
 	for index := orderedCount; index < len(records); index++ {
 		startPart(index, 1, func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
