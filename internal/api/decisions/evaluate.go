@@ -113,12 +113,12 @@ func (s *Service) nameOwnApprovals(ctx context.Context, evaluated ...*Decision) 
 }
 
 // listMembers returns the members whose blocks can change the decision.
-func (s *Service) listMembers(proposal *decision.Proposal) []block.MemberID {
+func (s *evaluator) listMembers(proposal *decision.Proposal) []block.MemberID {
 	return append(s.listParticipants(proposal), proposal.GetNotaries()...)
 }
 
 // listParticipants returns the members whose verdicts are followed.
-func (s *Service) listParticipants(proposal *decision.Proposal, others ...block.MemberID) []block.MemberID {
+func (s *evaluator) listParticipants(proposal *decision.Proposal, others ...block.MemberID) []block.MemberID {
 	if proposal.Rule != nil {
 		return append([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties...)
 	}
@@ -127,7 +127,7 @@ func (s *Service) listParticipants(proposal *decision.Proposal, others ...block.
 	return slices.Compact(members)
 }
 
-func (s *Service) evaluateAt(
+func (s *evaluator) evaluateAt(
 	ctx context.Context,
 	proposal *decision.Proposal,
 	position *Position,
@@ -144,7 +144,7 @@ func (s *Service) evaluateAt(
 }
 
 // decide returns the decision by those of the answers and votes of r that position includes.
-func (s *Service) decide(r *row, position *Position) (*Decision, error) {
+func (s *evaluator) decide(r *row, position *Position) (*Decision, error) {
 	proposal, found := r.proposal, r.answers
 	tally, err := s.countVotes(proposal, r.votes, position)
 	if err != nil {
@@ -194,7 +194,7 @@ func (d *Decision) nameApprovals(named []block.ID) {
 
 // isDisputed compares hashes, since a leaked key can sign another block at any sequence.
 // A last good block vouches for its ancestors only once position includes it.
-func (s *Service) isDisputed(id block.ID, position *Position) (bool, error) {
+func (s *evaluator) isDisputed(id block.ID, position *Position) (bool, error) {
 	lastGood, isBarred := position.standing[id.Creator]
 	if !isBarred {
 		return false, nil

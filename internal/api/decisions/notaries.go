@@ -22,7 +22,7 @@ func (s *Service) checkNotariesSupported(rule *decision.Rule) error {
 }
 
 // readNotaryClocks returns the notaries of rule without a recent stamp, and whether a majority has reached the deadline.
-func (s *Service) readNotaryClocks(
+func (s *evaluator) readNotaryClocks(
 	ctx context.Context,
 	rule *decision.Rule,
 ) (silent []block.MemberID, hasPassed bool, _ error) {

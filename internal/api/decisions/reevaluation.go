@@ -80,7 +80,7 @@ func (b *batch) continueReevaluation(ctx context.Context, stored tables) error {
 }
 
 // listCandidates is listSequences with the rows that request may select once they are evaluated again.
-func (s *Service) listCandidates(stored tables, request *ListRequest, limit int) []uint64 {
+func (s *evaluator) listCandidates(stored tables, request *ListRequest, limit int) []uint64 {
 	sequences := stored.listSequences(request, limit)
 	if len(request.States) == 0 {
 		return sequences
@@ -107,7 +107,7 @@ func (s *Service) listCandidates(stored tables, request *ListRequest, limit int)
 
 // listSanctioned selects the rows that can have a change between two positions although they are not rewritten. The
 // node's rows need not have followed the standing of either position.
-func (s *Service) listSanctioned(stored tables, from, to *Position) (requests []ListRequest) {
+func (s *evaluator) listSanctioned(stored tables, from, to *Position) (requests []ListRequest) {
 	members, pending := from.standing.listDifferences(to.standing), stored.getReevaluations()
 	for member := range pending {
 		hasAdvanced := member == anyMember || !slices.Equal(from.listBranches(member), to.listBranches(member))

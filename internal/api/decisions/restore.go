@@ -87,7 +87,7 @@ func (c *cursor) convertEarlierFormat(head checkpoint) {
 
 // listKeepingSequences returns own blocks that each show that the member kept the decision of a row by then. An
 // earlier import leaves no such trace.
-func (s *Service) listKeepingSequences(added *row) ([]uint64, error) {
+func (s *evaluator) listKeepingSequences(added *row) ([]uint64, error) {
 	id, sequences := added.proposal.ID, []uint64{added.record.Sequence}
 	if id == added.record { // The graph may lack it.
 		return sequences, nil
@@ -110,7 +110,10 @@ func (s *Service) listKeepingSequences(added *row) ([]uint64, error) {
 
 // findDelivered returns the position up to which the stream has delivered the decision of a row that it begins to
 // follow. It is nil if the stream has delivered nothing or, with mayRepeat, if the cursor does not say how much.
-func (s *Service) findDelivered(added *row, earlier *restoredProgress) (delivered *Position, mayRepeat bool, _ error) {
+func (s *evaluator) findDelivered(
+	added *row,
+	earlier *restoredProgress,
+) (delivered *Position, mayRepeat bool, _ error) {
 	if earlier == nil || added.isKeptAgain {
 		return nil, added.isKeptAgain, nil
 	}

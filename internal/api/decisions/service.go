@@ -64,12 +64,9 @@ type Options struct {
 
 // Service is safe for concurrent use. Its errors for clients are *connect.Error values.
 type Service struct {
-	self     block.MemberID
-	view     blockstore.View
+	evaluator
 	replica  Replica
 	chain    ownChain
-	finder   *finder
-	stamps   *stamps.Finder
 	tracker  *tracker
 	database *database
 	space    *diskspace.Budget
@@ -86,19 +83,25 @@ type Service struct {
 	worker sync.WaitGroup
 }
 
+// evaluator derives the states of decisions from the graph alone. It reads neither the own chain nor the database.
+type evaluator struct {
+	self   block.MemberID
+	view   blockstore.View
+	finder *finder
+	stamps *stamps.Finder
+}
+
 // Start returns a Service that follows the open decisions until Close.
 func Start(options Options) *Service {
 	view := options.Store.Durable()
 	s := &Service{
-		self:     options.Self,
-		view:     view,
-		replica:  options.Replica,
-		space:    options.Space,
-		stamps:   options.Stamps,
-		database: &database{fs: options.FS, directory: options.Directory},
-		chain:    ownChain{options.Sequencer, options.OnSubmit, new(atomic.Bool)},
-		finder:   &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}},
+		replica:   options.Replica,
+		space:     options.Space,
+		database:  &database{fs: options.FS, directory: options.Directory},
+		chain:     ownChain{options.Sequencer, options.OnSubmit, new(atomic.Bool)},
+		evaluator: evaluator{self: options.Self, view: view, stamps: options.Stamps},
 	}
+	s.finder = &finder{self: options.Self, view: view, index: options.Index, loader: sourceLoader{view: view}}
 	s.getHistory, s.areBlocksLost = options.GetHistory, options.AreBlocksLost
 	s.isUpgradeFinalized, s.maxDueRows = options.IsUpgradeFinalized, cmp.Or(options.maxDueRows, defaultMaxDueRows)
 	s.tracker = newTracker(s, options)

@@ -91,7 +91,7 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 }
 
 // listMissing returns the heads of position that the node does not hold.
-func (s *Service) listMissing(position *Position) (missing []block.ID, err error) {
+func (s *evaluator) listMissing(position *Position) (missing []block.ID, err error) {
 	heads := position.listHeads()
 	if err := s.view.PrefetchHashes(heads); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 // searches the other votes whenever the stored ones do not decide at its position. See journal/notaries.md.
 
 // findVotingHead returns the last block of notary whose vote counts at position. It has sequence 0 if there is none.
-func (s *Service) findVotingHead(notary block.MemberID, position *Position) (head block.ID, err error) {
+func (s *evaluator) findVotingHead(notary block.MemberID, position *Position) (head block.ID, err error) {
 	head, isBarred := position.standing[notary]
 	switch {
 	case !isBarred && position.heads == nil:
@@ -39,7 +39,7 @@ func (s *Service) findVotingHead(notary block.MemberID, position *Position) (hea
 }
 
 // countVotes returns those of votes, which may be from several branches, that count at position.
-func (s *Service) countVotes(
+func (s *evaluator) countVotes(
 	proposal *decision.Proposal,
 	votes []decision.Vote,
 	position *Position,
@@ -67,7 +67,7 @@ func (s *Service) countVotes(
 
 // completeVotes adds votes to r until they decide at position, or no other exists there. searched has the members whose
 // answers r is known to have, up to a time after the position's heads were read.
-func (s *Service) completeVotes(ctx context.Context, r *row, position *Position, searched []block.MemberID) error {
+func (s *evaluator) completeVotes(ctx context.Context, r *row, position *Position, searched []block.MemberID) error {
 	var targets []decision.Answer
 	// One notary can have stopped long ago, and the others' votes then spare the search of its later blocks.
 	for pending, isShort := slices.Clone(r.proposal.GetNotaries()), true; len(pending) > 0; isShort = false {
@@ -105,7 +105,7 @@ func (s *Service) completeVotes(ctx context.Context, r *row, position *Position,
 }
 
 // listVoteTargets returns the proposal, as an answer without a verdict, and at least all answers that the node holds.
-func (s *Service) listVoteTargets(
+func (s *evaluator) listVoteTargets(
 	ctx context.Context,
 	r *row,
 	searched []block.MemberID,
@@ -176,7 +176,7 @@ func (f *finder) appendAllVerdicts(
 }
 
 // findVote returns the vote of the branch that head ends.
-func (s *Service) findVote(
+func (s *evaluator) findVote(
 	ctx context.Context,
 	proposal *decision.Proposal,
 	targets []decision.Answer,
@@ -220,7 +220,7 @@ func (s *Service) findVote(
 }
 
 // evaluateNotarized is evaluateAt for a rule with notaries, and all blocks of the node.
-func (s *Service) evaluateNotarized(
+func (s *evaluator) evaluateNotarized(
 	ctx context.Context,
 	proposal *decision.Proposal,
 	barred standing,

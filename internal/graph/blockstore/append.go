@@ -115,7 +115,7 @@ func (s *Store) rotateSegment() error {
 }
 
 // dropSealedSegments frees the in-memory index of sealed segments.
-func (s *Store) dropSealedSegments() {
+func (s *logState) dropSealedSegments() {
 	for len(s.recent) > recentSegmentCount && s.recent[0].isSealed {
 		s.recent[0] = nil
 		s.recent = s.recent[1:]

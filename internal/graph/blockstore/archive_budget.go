@@ -41,7 +41,7 @@ func (v View) NeedsArchive(id block.ID) bool {
 }
 
 // isArchived reports whether the record of the main-branch block at id's sequence may be in the archive.
-func (v View) isArchived(id block.ID) bool {
+func (v locator) isArchived(id block.ID) bool {
 	if archived := v.store.loadLastArchivedDirectory(); archived != nil {
 		return id.Sequence <= archived.findRow(id.Creator).headSequence
 	}
@@ -50,7 +50,7 @@ func (v View) isArchived(id block.ID) bool {
 
 // loadLastArchivedDirectory returns the heads of fileSet.lastArchived, or nil if there is no such segment, or its
 // index is unreadable and they are not derived yet. It reads only local files.
-func (s *Store) loadLastArchivedDirectory() *directory {
+func (s *segmentStorage) loadLastArchivedDirectory() *directory {
 	cached, number := s.lastArchivedDirectory.Load(), s.files.lastArchived.Load()
 	if number == 0 || cached != nil && cached.segment == number {
 		return cached
@@ -66,16 +66,16 @@ func (s *Store) loadLastArchivedDirectory() *directory {
 	return loaded
 }
 
-func (v View) mustSpareArchive(segment uint32) bool {
+func (v locator) mustSpareArchive(segment uint32) bool {
 	return v.hasArchiveBudget && segment <= v.store.files.lastArchived.Load()
 }
 
 // readArchivedHash is readHash for an archived block. It caches the results that an event loop needs, also late ones.
-func (v View) readArchivedHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
+func (v locator) readArchivedHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
 	var hash block.Hash
 	var err error
 	lookup := func() {
-		hash, err = View{store: v.store, level: v.level}.readHash(creator, sequence)
+		hash, err = locator{store: v.store, level: v.level}.readHash(creator, sequence)
 		if err == nil && (v.level == committedLevel || v.keepsArchivedHashes) {
 			v.store.fetched.put(creator, sequence, hash)
 		}

@@ -70,7 +70,7 @@ func (s *Store) checkRewritable(number uint32) error {
 }
 
 // forgetSegments drops all offsets that memory holds for the sealed segments up to number.
-func (s *Store) forgetSegments(number uint32) {
+func (s *logState) forgetSegments(number uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.recent[0].number <= number {
@@ -89,7 +89,7 @@ func (s *Store) forgetSegments(number uint32) {
 
 // Damage returns the numbers of the segments whose log has lost records, in order. Their blocks still count as held,
 // but reading one may return ErrCorrupt until a Repair has finished.
-func (s *Store) Damage() []uint32 {
+func (s *logState) Damage() []uint32 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.Clone(s.damage)

@@ -88,14 +88,14 @@ func (s *Store) OnMissingHash(handle func(creator block.MemberID, sequence uint6
 	s.fetched.onMissing.Store(&handle)
 }
 
-func (v View) reportMissingHash(creator block.MemberID, sequence uint64) {
+func (v locator) reportMissingHash(creator block.MemberID, sequence uint64) {
 	if handle := v.store.fetched.onMissing.Load(); handle != nil && v.level == committedLevel {
 		(*handle)(creator, sequence)
 	}
 }
 
 // findSpanEnd returns the first block, from a main-branch block on, whose hash is in the manifest of its segment.
-func (s *Store) findSpanEnd(segment uint32, creator block.MemberID, sequence uint64) (block.ID, error) {
+func (s *segmentStorage) findSpanEnd(segment uint32, creator block.MemberID, sequence uint64) (block.ID, error) {
 	spans, err := s.files.readSpans(segment)
 	for i := range spans {
 		if span := &spans[i]; span.creator == creator && span.branch == mainBranch && span.last >= sequence {

@@ -266,7 +266,7 @@ func (s *Store) removeDeletedFiles() error {
 
 // GetFloor returns the checkpoint through which views read the archive, and the number of its segments that they
 // read there. Both are zero while the store is all local.
-func (s *Store) GetFloor() (checkpoint archive.Checkpoint, segmentCount uint32) {
+func (s *segmentStorage) GetFloor() (checkpoint archive.Checkpoint, segmentCount uint32) {
 	if current := s.files.floor.Load(); current != nil {
 		return current.reader.Checkpoint, current.state.Serial
 	}

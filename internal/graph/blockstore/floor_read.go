@@ -27,7 +27,7 @@ type ArchiveMiss struct {
 func (s *Store) OnArchiveMiss(handle func(ArchiveMiss)) { s.onArchiveMiss.Store(&handle) }
 
 // getArchiveReader reads ahead only for applications and the indexes. A neighbor must not multiply its requests.
-func (v View) getArchiveReader(f *floor) archive.Reader {
+func (v locator) getArchiveReader(f *floor) archive.Reader {
 	reader := f.reader
 	reader.IsRepetitive = v.level == durableLevel && !v.isOnLoop && !v.keepsArchivedHashes
 	return reader
@@ -36,7 +36,7 @@ func (v View) getArchiveReader(f *floor) archive.Reader {
 // readBelowFloor calls read with a reader that waits for the store only if v may. Unless it is nil, hedge runs
 // if the store fails or is late.
 func readBelowFloor[T any](
-	v View,
+	v locator,
 	f *floor,
 	target block.ID,
 	hedge func(),
@@ -85,7 +85,7 @@ func (f *floor) convertEntry(entry *archive.Entry) record {
 }
 
 // locateBelowFloor reads the range of a block below the floor.
-func (v View) locateBelowFloor(f *floor, key branchKey, sequence uint64) (location, error) {
+func (v locator) locateBelowFloor(f *floor, key branchKey, sequence uint64) (location, error) {
 	chain, number := f.findArchivedBranch(key, sequence)
 	entry, err := readBelowFloor(v, f, block.ID{Creator: key.creator, Sequence: sequence}, nil,
 		func(reader archive.Reader) (archive.Entry, error) { return reader.ReadEntry(chain, number, sequence) })
@@ -99,7 +99,7 @@ func (v View) locateBelowFloor(f *floor, key branchKey, sequence uint64) (locati
 
 // readHashBelowFloor returns the hash of a main-branch block below the floor. It caches the results that an event
 // loop needs, which take less memory than their tiles.
-func (v View) readHashBelowFloor(f *floor, creator block.MemberID, sequence uint64) (block.Hash, error) {
+func (v locator) readHashBelowFloor(f *floor, creator block.MemberID, sequence uint64) (block.Hash, error) {
 	chain, number := f.findArchivedBranch(branchKey{creator, mainBranch}, sequence)
 	return readBelowFloor(v, f, block.ID{Creator: creator, Sequence: sequence},
 		func() { v.reportMissingHash(creator, sequence) },
@@ -121,7 +121,7 @@ func (f *floor) mayHaveForkBlock(id block.ID) bool {
 }
 
 // findForkBranchBelowFloor returns the local fork branch that holds id below the floor, or else mainBranch.
-func (v View) findForkBranchBelowFloor(f *floor, id block.ID) (uint32, error) {
+func (v locator) findForkBranchBelowFloor(f *floor, id block.ID) (uint32, error) {
 	if !f.mayHaveForkBlock(id) || v.Head(id.Creator) == id {
 		return mainBranch, nil
 	}
@@ -241,7 +241,7 @@ func (v View) GetStablePosition(at GroupPosition) GroupPosition {
 }
 
 // getArchivedAnchor is GetAnchor below the floor.
-func (v View) getArchivedAnchor(f *floor, at position) (uint32, error) {
+func (v locator) getArchivedAnchor(f *floor, at position) (uint32, error) {
 	serial := archive.Position(at.offset).GetSerial()
 	if f == nil || serial == 0 || serial > f.state.Serial {
 		return 0, ErrNotFound

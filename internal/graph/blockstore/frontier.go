@@ -274,7 +274,7 @@ func (s *Store) addMainSequences(sequences map[block.MemberID]uint64, end positi
 	}
 	s.mu.RUnlock()
 	if isSegmentEnd {
-		heads, err := View{store: s}.loadHeads(end.segment)
+		heads, err := locator{store: s}.loadHeads(end.segment)
 		for i := 0; err == nil && i < heads.getRowCount(); i++ {
 			sequences[heads.getRow(i).creator] = heads.getRow(i).headSequence
 		}
@@ -365,7 +365,7 @@ func (s *Scanner) appendForkedTargets(dst block.Frontier, source *block.Range, l
 	return dst, nil
 }
 
-func (s *Store) getLastUnlistedSegment() uint32 {
+func (s *logState) getLastUnlistedSegment() uint32 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	last := s.graph.lastFormat1Segment

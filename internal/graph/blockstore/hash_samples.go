@@ -94,7 +94,7 @@ func newSampledRange(hashed *block.HashedRange, at location) *sampledRange {
 }
 
 // computeHash returns the hash of a main-branch block that is held but not in the ring.
-func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
+func (v locator) computeHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
 	if hash, isFetched := v.store.fetched.find(creator, sequence); isFetched {
 		return hash, nil
 	}
@@ -108,7 +108,7 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 }
 
 // readHash computes the hash of a main-branch block from its record.
-func (v View) readHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
+func (v locator) readHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
 	if sampled := v.store.samples.find(creator, sequence); sampled != nil {
 		if hash, isIntact := v.store.hashBetweenSamples(sampled, sequence); isIntact {
 			return hash, nil

@@ -53,7 +53,7 @@ func decodeExtent(data []byte) extent {
 }
 
 // encodeIndex returns the index file of an ended segment.
-func (s *Store) encodeIndex(ended *segment) []byte {
+func (s *segmentStorage) encodeIndex(ended *segment) []byte {
 	heads, checkpoint := ended.ending.heads, ended.ending.checkpoint
 	entryCount := 0
 	for i := range ended.rows {

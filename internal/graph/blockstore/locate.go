@@ -40,7 +40,7 @@ func (c *directoryCache) put(loaded *directory) {
 }
 
 // findCachedDirectory returns nil unless the segment's current directory is cached.
-func (s *Store) findCachedDirectory(segmentNumber uint32) *directory {
+func (s *segmentStorage) findCachedDirectory(segmentNumber uint32) *directory {
 	if loaded := s.directories.get(
 		segmentNumber,
 	); loaded != nil &&
@@ -50,7 +50,7 @@ func (s *Store) findCachedDirectory(segmentNumber uint32) *directory {
 	return nil
 }
 
-func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
+func (s *segmentStorage) loadDirectory(segmentNumber uint32) (*directory, error) {
 	if cached := s.findCachedDirectory(segmentNumber); cached != nil {
 		return cached, nil
 	}
@@ -84,7 +84,7 @@ func (f *fileSet) readMatchingDirectory(segmentNumber uint32) (*directory, error
 }
 
 // tryIndex calls use with a sealed segment's directory.
-func (s *Store) tryIndex(segmentNumber uint32, use func(*directory) error) error {
+func (s *segmentStorage) tryIndex(segmentNumber uint32, use func(*directory) error) error {
 	loaded, err := s.loadDirectory(segmentNumber)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error
 // searchSegments returns the first sealed segment from low up to but excluding
 // high whose heads satisfy a monotonic predicate, or high. It gallops back
 // from high, so the cost depends on the result's age, not on the history's size.
-func (v View) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
+func (v locator) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
 	for step := uint32(1); low < high; {
 		probe := low + (high-low)/2
 		if step != 0 {
@@ -153,7 +153,7 @@ type location struct {
 
 // findRecentEntry returns the in-memory entry of a committed main-branch block.
 // The caller holds mu.
-func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *entry) {
+func (s *logState) findRecentEntry(owner *chain, sequence uint64) (uint32, *entry) {
 	for _, candidate := range slices.Backward(s.recent) {
 		if owner.slot >= len(candidate.rows) {
 			continue
@@ -167,7 +167,7 @@ func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *entry) 
 
 // locateMain finds the record of a block on a main branch. If only the index of the block's own segment is unusable,
 // it returns that segment with the error.
-func (v View) locateMain(creator block.MemberID, sequence uint64) (location, error) {
+func (v locator) locateMain(creator block.MemberID, sequence uint64) (location, error) {
 	s := v.store
 	s.mu.RLock()
 	if sequence == 0 || sequence > s.graph.getMainHead(creator, v.level).sequence {
@@ -212,7 +212,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 }
 
 // locateFork finds a block on a fork branch. It returns mainBranch if no fork branch of the view has the block.
-func (v View) locateFork(id block.ID) (uint32, location, error) {
+func (v locator) locateFork(id block.ID) (uint32, location, error) {
 	number, found, err := v.searchForks(id)
 	key, f := branchKey{id.Creator, number}, v.store.files.floor.Load()
 	if err == nil && number != mainBranch && id.Sequence <= f.getLastSequence(key) {
@@ -222,7 +222,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 }
 
 // searchForks is locateFork, except that the location of a block below the floor is invalid.
-func (v View) searchForks(id block.ID) (uint32, location, error) {
+func (v locator) searchForks(id block.ID) (uint32, location, error) {
 	number, found, err := v.locateLocalFork(id)
 	if err == nil && number == mainBranch {
 		number, err = v.findForkBranchBelowFloor(v.store.files.floor.Load(), id)
@@ -231,7 +231,7 @@ func (v View) searchForks(id block.ID) (uint32, location, error) {
 }
 
 // locateLocalFork searches only the local segments that hold fork blocks of the creator around that sequence.
-func (v View) locateLocalFork(id block.ID) (uint32, location, error) {
+func (v locator) locateLocalFork(id block.ID) (uint32, location, error) {
 	s := v.store
 	s.mu.RLock()
 	owner := s.graph.chains[id.Creator]
@@ -283,7 +283,7 @@ func (v View) locateLocalFork(id block.ID) (uint32, location, error) {
 }
 
 // locate finds the branch and record of a block on any branch.
-func (v View) locate(id block.ID) (uint32, location, error) {
+func (v locator) locate(id block.ID) (uint32, location, error) {
 	number, found, err := v.locateFork(id)
 	if err != nil || number != mainBranch {
 		return number, found, err
@@ -296,7 +296,7 @@ func (v View) locate(id block.ID) (uint32, location, error) {
 }
 
 // findBranch is locate without the record. It reads nothing for a recent block.
-func (v View) findBranch(id block.ID) (uint32, error) {
+func (v locator) findBranch(id block.ID) (uint32, error) {
 	v.store.mu.RLock()
 	isOnMain, isKnown := v.matchRecentBlock(v.store.graph.chains[id.Creator], &id)
 	v.store.mu.RUnlock()
@@ -314,7 +314,7 @@ func (v View) findBranch(id block.ID) (uint32, error) {
 }
 
 // findForkBranch is locateFork without the record. It reads nothing for a head.
-func (v View) findForkBranch(id block.ID) (number uint32, err error) {
+func (v locator) findForkBranch(id block.ID) (number uint32, err error) {
 	v.store.mu.RLock()
 	if owner := v.store.graph.chains[id.Creator]; owner != nil {
 		if b := owner.forkHeads[id.Hash]; b != nil && b.heads[v.level] == (head{id.Sequence, id.Hash}) {
@@ -328,7 +328,7 @@ func (v View) findForkBranch(id block.ID) (number uint32, err error) {
 	return number, err
 }
 
-func (v View) checkMainBlock(id block.ID) error {
+func (v locator) checkMainBlock(id block.ID) error {
 	hash, err := v.HashAt(id.Creator, id.Sequence)
 	if err == nil && hash != id.Hash {
 		return ErrNotFound
@@ -338,7 +338,7 @@ func (v View) checkMainBlock(id block.ID) error {
 
 // matchRecentBlock reports whether memory shows a block on the main branch of owner, which may be nil. Otherwise
 // isKnown is set if no branch holds it. The caller holds mu.
-func (v View) matchRecentBlock(owner *chain, id *block.ID) (isOnMain, isKnown bool) {
+func (v locator) matchRecentBlock(owner *chain, id *block.ID) (isOnMain, isKnown bool) {
 	hash, isHeld := v.findRecentHash(owner, id.Sequence)
 	if hash != nil {
 		isOnMain = *hash == id.Hash
@@ -355,7 +355,7 @@ func (v View) matchRecentBlock(owner *chain, id *block.ID) (isOnMain, isKnown bo
 
 // findRecentHash looks a sequence up on the main branch of owner, which may be nil. The hash of a held block is nil
 // if it must be read from disk. The caller holds mu while it uses the result.
-func (v View) findRecentHash(owner *chain, sequence uint64) (hash *block.Hash, isHeld bool) {
+func (v locator) findRecentHash(owner *chain, sequence uint64) (hash *block.Hash, isHeld bool) {
 	if sequence == 0 {
 		return &v.store.networkID, true
 	}

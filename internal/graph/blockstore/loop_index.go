@@ -19,7 +19,7 @@ func (lateIndexError) Is(target error) bool { return target == ErrArchiveUnavail
 
 // useIndex is Store.useIndex, except that a view with a budget never takes rebuildMu. A rebuild reads a whole log,
 // which can be archived, and a merge writes one under that lock.
-func (v View) useIndex(segment uint32, use func(*directory) error) error {
+func (v locator) useIndex(segment uint32, use func(*directory) error) error {
 	s := v.store
 	if !v.hasArchiveBudget {
 		return s.useIndex(segment, use)
@@ -46,7 +46,7 @@ func (v View) useIndex(segment uint32, use func(*directory) error) error {
 
 // tryLocalIndex is Store.tryIndex without a read of the archive. It compares an archived segment's index only with the
 // manifest. readArchivedRecord compares it with the log.
-func (v View) tryLocalIndex(segment uint32, use func(*directory) error) error {
+func (v locator) tryLocalIndex(segment uint32, use func(*directory) error) error {
 	s := v.store
 	if !v.mustSpareArchive(segment) {
 		return s.tryIndex(segment, use)

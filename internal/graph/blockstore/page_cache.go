@@ -84,21 +84,21 @@ func (q *evictionQueue) isEvicted(end position) bool {
 
 // KeepCached leaves the cached part of the log to the kernel. Call it every few seconds while a neighbor is away that
 // will fetch those blocks.
-func (s *Store) KeepCached() {
+func (s *segmentStorage) KeepCached() {
 	s.evictions.mu.Lock()
 	defer s.evictions.mu.Unlock()
 	s.evictions.spans = nil
 }
 
 // recycleLivePages follows an fsync of the log.
-func (s *Store) recycleLivePages(synced *syncWork) {
+func (s *segmentStorage) recycleLivePages(synced *syncWork) {
 	if span, isDue := s.evictions.advance(synced.end, synced.storedAt); isDue {
 		s.files.evictLog(span.start, span.end)
 	}
 }
 
 // recycleScrubbedPages evicts what the scrub has read back into the cache.
-func (s *Store) recycleScrubbedPages(start position, end uint32) {
+func (s *segmentStorage) recycleScrubbedPages(start position, end uint32) {
 	if s.evictions.isEvicted(position{start.segment, end}) {
 		s.files.evictLog(start, end)
 	}

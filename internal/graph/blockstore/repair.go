@@ -103,7 +103,7 @@ func (r *Repair) addSpan(d descriptor, firstSequence uint64) {
 	r.addIntactRanges(span)
 }
 
-func (s *Store) isSealed(number uint32) bool {
+func (s *logState) isSealed(number uint32) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	first := s.recent[0].number

@@ -184,7 +184,7 @@ func (v View) HashStoredRange(stored block.Range) (*block.HashedRange, error) {
 }
 
 // copyRecentHashes returns the hashes of a stored range, or nil unless the ring has them.
-func (s *Store) copyRecentHashes(stored *block.Range) []block.Hash {
+func (s *logState) copyRecentHashes(stored *block.Range) []block.Hash {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	// After a fork, sequences do not identify a range.

@@ -117,7 +117,7 @@ func (v View) markHeld(held *heldSet, ids block.Frontier) (partlyHeld map[branch
 
 // markForkHeld adds a fork block and its ancestors on all parent branches. It reports whether the branch continues
 // after the block.
-func (s *Store) markForkHeld(held *heldSet, key branchKey, sequence uint64) bool {
+func (s *logState) markForkHeld(held *heldSet, key branchKey, sequence uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	current := s.graph.chains[key.creator].branches[key.number]
@@ -135,7 +135,7 @@ func (s *Store) markForkHeld(held *heldSet, key branchKey, sequence uint64) bool
 }
 
 // addImpliedBlocks adds the blocks of forked creators that held blocks point to, and their past.
-func (s *Store) addImpliedBlocks(held *heldSet, partlyHeld map[branchKey]uint32) {
+func (s *logState) addImpliedBlocks(held *heldSet, partlyHeld map[branchKey]uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	held.firstForkSegment = s.recent[0].number

@@ -198,7 +198,7 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	passed := &directory{}
 	if low > s.floor.getFirstSegment() {
 		var err error
-		if passed, err = (View{store: store}).loadHeads(low - 1); err != nil {
+		if passed, err = (locator{store: store}).loadHeads(low - 1); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ func (s *Store) SaveScrubPosition() error {
 }
 
 // CountAppendedBytes returns the growth of the log since Open.
-func (s *Store) CountAppendedBytes() int64 {
+func (s *logState) CountAppendedBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.appendedBytes

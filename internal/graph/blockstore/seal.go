@@ -24,7 +24,7 @@ type metadataWork struct {
 }
 
 // queueMetadata returns the length of dueMetadata. The caller holds syncMu.
-func (s *Store) queueMetadata(synced []segmentWork) (dueCount int) {
+func (s *logState) queueMetadata(synced []segmentWork) (dueCount int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, item := range synced {
@@ -80,7 +80,7 @@ func (s *Store) sealSegment(ended *segment) error {
 }
 
 // writeMetadata writes the manifest and the index of an ended segment, and removes its journal.
-func (s *Store) writeMetadata(ended *segment) error {
+func (s *segmentStorage) writeMetadata(ended *segment) error {
 	err := s.files.replace(fileID{ended.number, manifestFile}, s.files.encodeManifest(ended))
 	if err == nil {
 		err = s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended))

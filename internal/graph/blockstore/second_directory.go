@@ -20,7 +20,7 @@ import (
 var ErrArchiveUnavailable = archive.ErrUnavailable
 
 // ProbeSecondDirectory sets ArchiveErr.
-func (s *Store) ProbeSecondDirectory() error {
+func (s *segmentStorage) ProbeSecondDirectory() error {
 	var err error
 	if s.files.lastArchived.Load() > 0 {
 		err = cmp.Or(s.files.checkArchive(), s.files.probeArchive())
@@ -30,7 +30,7 @@ func (s *Store) ProbeSecondDirectory() error {
 }
 
 // ArchiveErr returns why Open or the latest ProbeSecondDirectory could not use Options.ArchiveDirectory, or nil.
-func (s *Store) ArchiveErr() error {
+func (s *segmentStorage) ArchiveErr() error {
 	if failure := s.archiveFailure.Load(); failure != nil {
 		return *failure
 	}

@@ -8,7 +8,7 @@ import (
 // loadHeads returns a directory of which only the creators and head sequences are valid. Only the log can rebuild an
 // index, so while the archive is unavailable it derives them from the manifests. A lost index then fails no search
 // that merely passes its segment.
-func (v View) loadHeads(segment uint32) (heads *directory, err error) {
+func (v locator) loadHeads(segment uint32) (heads *directory, err error) {
 	s := v.store
 	if heads = s.derivedHeads.get(segment); heads != nil {
 		return heads, nil
@@ -29,7 +29,7 @@ func (v View) loadHeads(segment uint32) (heads *directory, err error) {
 }
 
 // deriveHeads adds a sealed segment to derivedHeads, unless its manifest is lost too.
-func (s *Store) deriveHeads(segment uint32) {
+func (s *segmentStorage) deriveHeads(segment uint32) {
 	g, loadedThrough, err := s.files.loadGraph(segment)
 	if err != nil || loadedThrough < segment {
 		return

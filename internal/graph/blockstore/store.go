@@ -84,16 +84,15 @@ type Options struct {
 // belong to a single writer goroutine. All other methods, and all views, are
 // safe for concurrent use.
 type Store struct {
-	files               *fileSet
+	segmentStorage
+	logState
+
 	archive             *archive.Archive
 	onArchiveMiss       atomic.Pointer[func(ArchiveMiss)]
-	directories         *directoryCache
-	derivedHeads        *directoryCache // see loadHeads
 	samples             sampleCache
 	pinned              pinnedHeads
 	fetched             fetchedHashes
 	archivedRecords     archivedRecords
-	evictions           evictionQueue
 	networkID           block.Hash
 	segmentBytes        int64
 	windowBytes         int64
@@ -103,31 +102,13 @@ type Store struct {
 	logger              *slog.Logger
 	onProblem           func(string)
 	runArchiveLookup    func(lookup func()) (isDone bool)
-	rewrites            rewriteLog
 	forkReorderingCount atomic.Uint64
 	subscriptions       subscriptionSet
 
-	// Locks are taken in this order: rebuildMu, sealMu, syncMu, mu. No I/O runs under mu.
+	// Locks are taken in this order: rebuildMu, sealMu, syncMu, mu.
 	rebuildMu sync.Mutex
 	sealMu    sync.Mutex
 	syncMu    sync.Mutex
-	mu        sync.RWMutex
-
-	// Guarded by mu. Only the writer changes the committed state, so it reads
-	// that state without the lock.
-	graph       *graph
-	recent      []*segment // consecutive segments indexed in memory; the last is active
-	hashes      hashRing
-	buffer      []byte // the end of the active segment, not yet flushed
-	ends        [levelCount]position
-	versions    [levelCount]Version
-	unsynced    syncWork
-	dueMetadata []metadataWork // oldest first
-	// appendedBytes and syncedBytes count log bytes, and forkBlockCost for each fork block, since Open.
-	appendedBytes, syncedBytes int64
-	changed                    chan struct{}
-	damage                     []uint32 // sorted segment numbers
-	failure                    error
 
 	// Owned by the writer.
 	active        *segment
@@ -140,9 +121,6 @@ type Store struct {
 	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by sealMu.
 	cachedBulk []uint32
 
-	archiveFailure atomic.Pointer[error]
-	// lastArchivedDirectory caches the result of loadLastArchivedDirectory.
-	lastArchivedDirectory atomic.Pointer[directory]
 	// isRestoringIndex is set during restoreIndex.
 	isRestoringIndex atomic.Bool
 
@@ -164,6 +142,18 @@ type Store struct {
 	isScrubResumed    bool
 	// isDeviceScrubRequested is set by RequestDeviceScrub until the next pass starts.
 	isDeviceScrubRequested atomic.Bool
+}
+
+// segmentStorage reaches the files of segments, and caches what was read from them. It never needs the lock of logState.
+type segmentStorage struct {
+	files          *fileSet
+	directories    *directoryCache
+	derivedHeads   *directoryCache // see loadHeads
+	evictions      evictionQueue
+	rewrites       rewriteLog
+	archiveFailure atomic.Pointer[error]
+	// lastArchivedDirectory caches the result of loadLastArchivedDirectory.
+	lastArchivedDirectory atomic.Pointer[directory]
 }
 
 // position is a byte offset in the log.
@@ -190,17 +180,15 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{
 		archive:          options.Archive,
-		files:            newFileSet(&options),
-		directories:      newDirectoryCache(),
-		derivedHeads:     newDirectoryCache(),
 		networkID:        options.NetworkID,
 		segmentBytes:     options.SegmentBytes,
 		windowBytes:      options.WindowBytes,
 		logger:           options.Logger,
 		onProblem:        options.onProblem,
 		runArchiveLookup: options.RunArchiveLookup,
-		changed:          make(chan struct{}),
+		logState:         logState{changed: make(chan struct{})},
 	}
+	s.files, s.directories, s.derivedHeads = newFileSet(&options), newDirectoryCache(), newDirectoryCache()
 	s.archivedRecords.cache = lru.New[position, archivedRecord](maxArchivedRecordBytes, nil)
 	s.compactor.store, s.scrubber.store, s.pinned.files = s, s, s.files
 	err := (&recovery{store: s}).recoverLog()
@@ -262,41 +250,7 @@ func (s *Store) closeFiles() error {
 func (s *Store) GetSegmentBytes() int64 { return s.segmentBytes }
 
 // Committed returns the live view of all appended groups.
-func (s *Store) Committed() View { return View{store: s, level: committedLevel} }
+func (s *Store) Committed() View { return View{locator{store: s, level: committedLevel}} }
 
 // Durable returns the live view of the groups that survive a power loss.
-func (s *Store) Durable() View { return View{store: s, level: durableLevel} }
-
-// Changed returns a channel that is closed when the durable view next advances.
-// Call it before reading the view, so that no change is missed.
-func (s *Store) Changed() <-chan struct{} {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.changed
-}
-
-// UnsyncedBytes returns the size of the appended records that are not durable, with the index entries of their fork
-// blocks.
-func (s *Store) UnsyncedBytes() int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.appendedBytes - s.syncedBytes
-}
-
-// recordFailure stops all later writes and returns the first failure.
-func (s *Store) recordFailure(err error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.failure == nil {
-		s.failure = err
-	}
-	return s.failure
-}
-
-// Err returns the error that has failed or closed the store, or nil. A read can
-// fail the store too, so a writer that is idle must poll it.
-func (s *Store) Err() error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.failure
-}
+func (s *Store) Durable() View { return View{locator{store: s, level: durableLevel}} }

@@ -74,7 +74,7 @@ func (s *Store) syncFlushedGroups() (dueCount int, err error) {
 
 // syncSegment syncs the log and only then writes the descriptors, so a
 // descriptor proves that its record was durable.
-func (s *Store) syncSegment(item segmentWork) error {
+func (s *segmentStorage) syncSegment(item segmentWork) error {
 	target := item.segment
 	if err := target.log.SyncData(); err != nil {
 		return fmt.Errorf("sync %s: %w", fileID{target.number, logFile}, err)
@@ -98,7 +98,7 @@ func (s *Store) syncSegment(item segmentWork) error {
 	return nil
 }
 
-func (s *Store) advanceDurable(work *syncWork) {
+func (s *logState) advanceDurable(work *syncWork) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.versions[durableLevel]++

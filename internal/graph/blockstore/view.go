@@ -12,7 +12,10 @@ import (
 //
 // A creator's main branch is the one that this store held first. Other branches
 // exist only for a creator that has equivocated.
-type View struct {
+type View struct{ locator }
+
+// locator finds the position or the hash of one block, in memory, in a segment or in the archive.
+type locator struct {
 	store *Store
 	level level
 	// isOnLoop and hasArchiveBudget are set by WithArchiveBudget.
@@ -32,7 +35,7 @@ type StoredRange struct {
 
 // Head returns the last block of a creator's main branch, or sequence 0 and the
 // network ID if there is none.
-func (v View) Head(creator block.MemberID) block.ID {
+func (v locator) Head(creator block.MemberID) block.ID {
 	v.store.mu.RLock()
 	defer v.store.mu.RUnlock()
 	current := v.store.graph.getMainHead(creator, v.level)
@@ -51,7 +54,7 @@ func (v View) HasForks(creator block.MemberID) bool { return slices.Contains(v.L
 
 // HashAt returns the hash of a block on a main branch, or ErrNotFound. Sequence 0
 // gives the network ID. Heads and recent blocks are answered from memory.
-func (v View) HashAt(creator block.MemberID, sequence uint64) (block.Hash, error) {
+func (v locator) HashAt(creator block.MemberID, sequence uint64) (block.Hash, error) {
 	v.store.mu.RLock()
 	hash, isHeld := v.findRecentHash(v.store.graph.chains[creator], sequence)
 	if hash != nil {

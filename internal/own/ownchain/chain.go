@@ -64,14 +64,12 @@ func (o *Options) removeFile(name string) error {
 
 // Chain is one node's copy of the own chain.
 type Chain struct {
+	slotReader
 	options   Options
-	log       *raftlog.Log
-	blocks    *slotfile.Table
 	summaries *slotfile.Table
 	keys      keyTable
 	files     []io.Closer
 
-	state
 	// checkpointed is the state that the index files hold.
 	checkpointed state
 	// lostContent has the records whose content is intact on no node, as far as this process knows.
@@ -88,6 +86,13 @@ type Chain struct {
 	emptyPrefixCount uint64
 	// recordlessPrefixCount is the same for FindFirstHeldRecord.
 	recordlessPrefixCount uint64
+}
+
+// slotReader reads the slots of the applied blocks, and the log's items that they point to.
+type slotReader struct {
+	state
+	log    *raftlog.Log
+	blocks *slotfile.Table
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies
@@ -141,8 +146,8 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 
 func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
 	return &Chain{
-		options: options, log: log, files: []io.Closer{log},
-		state: checkpoint, checkpointed: checkpoint, erasedPages: map[uint64]bool{}, erasedAhead: map[uint64]uint64{},
+		slotReader: slotReader{state: checkpoint, log: log}, options: options, files: []io.Closer{log},
+		checkpointed: checkpoint, erasedPages: map[uint64]bool{}, erasedAhead: map[uint64]uint64{},
 	}
 }
 

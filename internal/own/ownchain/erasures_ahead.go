@@ -47,7 +47,7 @@ func (c *Chain) ListErasures(afterIndex, lastSequence uint64) (erasures []Erasur
 
 // listErasedSequences returns the sequences up to lastSequence that the entries after afterIndex and up to endIndex
 // name as erased, as far as one page reaches, and the last entry that it has read.
-func (c *Chain) listErasedSequences(
+func (c *slotReader) listErasedSequences(
 	afterIndex, endIndex, lastSequence uint64,
 ) (candidates []uint64, lastIndex uint64, _ error) {
 	lastIndex, endIndex = afterIndex, min(endIndex, afterIndex+maxPageSlots)

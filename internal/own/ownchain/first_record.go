@@ -19,7 +19,7 @@ func (c *Chain) FindFirstHeldRecord() (sequence uint64, _ error) {
 	return c.skipPrefix(&c.recordlessPrefixCount, func(state ContentState) bool { return !state.HasMetadata() })
 }
 
-func (c *Chain) skipPrefix(skippedCount *uint64, isSkipped func(ContentState) bool) (sequence uint64, _ error) {
+func (c *slotReader) skipPrefix(skippedCount *uint64, isSkipped func(ContentState) bool) (sequence uint64, _ error) {
 	for range firstRecordStepBlocks {
 		if *skippedCount == c.head.Sequence {
 			return 0, nil

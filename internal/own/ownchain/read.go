@@ -39,7 +39,7 @@ type Content struct {
 	HasDisclosureMark, IsUndisclosed bool
 }
 
-func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
+func (c *slotReader) getSlot(sequence uint64) (blockSlot, error) {
 	if sequence == 0 || sequence > c.head.Sequence {
 		return blockSlot{}, fmt.Errorf("sequence %d is outside the own chain of %d blocks", sequence, c.head.Sequence)
 	}
@@ -81,7 +81,7 @@ func (c *Chain) Contains(id block.ID) (bool, error) {
 }
 
 // readExtent fails with a *DamageError if the bytes need repair.
-func (c *Chain) readExtent(damage Damage) ([]byte, error) {
+func (c *slotReader) readExtent(damage Damage) ([]byte, error) {
 	data, err := c.log.Read(damage.Extent)
 	if errors.Is(err, raftlog.ErrChecksum) {
 		return nil, &DamageError{damage}
@@ -89,7 +89,7 @@ func (c *Chain) readExtent(damage Damage) ([]byte, error) {
 	return data, err
 }
 
-func (c *Chain) readSlotItem(slot *blockSlot) (Item, error) {
+func (c *slotReader) readSlotItem(slot *blockSlot) (Item, error) {
 	data, err := c.readExtent(Damage{Extent: slot.item})
 	if err != nil {
 		return Item{}, err
@@ -115,7 +115,7 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 }
 
 // readUntilPayload returns the start of an available record's content, or nil unless the terms match their digest.
-func (c *Chain) readUntilPayload(slot *blockSlot, item *Item) []byte {
+func (c *slotReader) readUntilPayload(slot *blockSlot, item *Item) []byte {
 	data, err := c.log.ReadStored(slot.contentOffset, uint32(2*saltBytes)+item.TermsBytes)
 	if err != nil {
 		return nil
