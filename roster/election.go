@@ -108,7 +108,7 @@ func (r *Roster) selectGovernorChange(s *standing) *heldUpdate {
 	case 1:
 		return candidates[0]
 	}
-	voteCounts := r.countVotes(s)
+	voteCounts := s.countVotes(&r.updateSet)
 	return slices.MinFunc(candidates, func(a, b *heldUpdate) int {
 		return cmp.Or(
 			cmp.Compare(voteCounts[b.encoded.Hash], voteCounts[a.encoded.Hash]),
@@ -120,13 +120,13 @@ func (r *Roster) selectGovernorChange(s *standing) *heldUpdate {
 
 // countVotes returns the votes of the unrevoked members of s, by the change that they make follow s.
 // A member also votes under the root keys that it has accepted since, because it destroys its earlier signing keys.
-func (r *Roster) countVotes(s *standing) map[block.Hash]int {
+func (s *standing) countVotes(updates *updateSet) map[block.Hash]int {
 	electorate := standing{memberByID: maps.Clone(s.memberByID)}
-	electorate.addAcceptedRootKeys(&r.updateSet)
+	electorate.addAcceptedRootKeys(updates)
 	voteCounts := map[block.Hash]int{}
 	for _, member := range electorate.memberByID {
-		if vote := r.findLatestVote(member); vote != nil && member.Revocation == nil {
-			next, _ := r.findNextChange(s.position, vote.getVotedPosition())
+		if vote := updates.findLatestVote(member); vote != nil && member.Revocation == nil {
+			next, _ := updates.findNextChange(s.position, vote.getVotedPosition())
 			voteCounts[next]++
 		}
 	}

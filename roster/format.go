@@ -20,10 +20,10 @@ func (r *Roster) CheckFormat() error {
 }
 
 // checkActivation keeps an update of version from nodes that may not read it yet.
-func (r *Roster) checkActivation(version byte) error {
-	if required := updateFormats[version]; required > r.formatVersion {
+func (s *standing) checkActivation(version byte) error {
+	if required := updateFormats[version]; required > s.formatVersion {
 		return fmt.Errorf("%w: an update of version %d needs format %d, and the governors have activated only format %d",
-			ErrFormatInactive, version, required, r.formatVersion)
+			ErrFormatInactive, version, required, s.formatVersion)
 	}
 	return nil
 }

@@ -18,17 +18,17 @@ func (r *Roster) ListLinkChanges(change Change, degree int) (opened, closed []Li
 	before, after := selectActive(r.members), r.predictActiveMembers(change)
 	regions := cmp.Or(change.AssignRegions, &r.regions).Regions
 	base := buildTopology(r.networkID, after, regions, degree)
-	linksBefore := listLinks(before, r.getLinkableTopology(degree))
+	linksBefore := listLinks(before, r.topologies.getLinkableTopology(r, degree))
 	linksAfter := listLinks(after, adaptTopology(r.networkID, after, base, degree))
 	return subtractLinks(linksAfter, linksBefore), subtractLinks(linksBefore, linksAfter)
 }
 
 // predictActiveMembers returns the members that are not revoked once change is in effect, sorted by ID.
-func (r *Roster) predictActiveMembers(change Change) []*Member {
-	members := selectActive(r.members)
+func (s *standing) predictActiveMembers(change Change) []*Member {
+	members := selectActive(s.members)
 	if change.Admit != nil {
 		admitted := newMember(&change.Admit.Member)
-		if previous, ok := r.Member(admitted.ID); !ok || previous.HasVoidAdmission {
+		if previous, ok := s.memberByID[admitted.ID]; !ok || previous.HasVoidAdmission {
 			members = append(members, admitted)
 		}
 		slices.SortFunc(members, func(a, b *Member) int { return a.ID.Compare(b.ID) })

@@ -23,11 +23,11 @@ func (m *Member) IsDialerTo(peer *Member) bool {
 // and adds links only where a member would have under two peers, or one member's outage would partition the mesh. A
 // member with endpoints can then exceed degree. If no member has endpoints, it equals SelectPeers.
 func (r *Roster) SelectLinkablePeers(self block.MemberID, degree int) []Peer {
-	return slices.Clone(r.getLinkableTopology(degree)[self])
+	return slices.Clone(r.topologies.getLinkableTopology(r, degree)[self])
 }
 
 // getLinkableTopology reuses the mesh of SelectPeers, because any member can change its endpoints every few seconds.
-func (r *Roster) getLinkableTopology(degree int) topology {
+func (c *topologyCache) getLinkableTopology(r *Roster, degree int) topology {
 	active := selectActive(r.members)
 	var outboundOnlyIDs []block.MemberID
 	for _, member := range active {
@@ -35,14 +35,13 @@ func (r *Roster) getLinkableTopology(degree int) topology {
 			outboundOnlyIDs = append(outboundOnlyIDs, member.ID)
 		}
 	}
-	cache := r.topologies
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	base := cache.getTopology(r, degree)
-	if cache.linkablePeers == nil || !slices.Equal(cache.outboundOnlyIDs, outboundOnlyIDs) {
-		cache.linkablePeers, cache.outboundOnlyIDs = adaptTopology(r.networkID, active, base, degree), outboundOnlyIDs
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	base := c.getTopology(r, degree)
+	if c.linkablePeers == nil || !slices.Equal(c.outboundOnlyIDs, outboundOnlyIDs) {
+		c.linkablePeers, c.outboundOnlyIDs = adaptTopology(r.networkID, active, base, degree), outboundOnlyIDs
 	}
-	return cache.linkablePeers
+	return c.linkablePeers
 }
 
 // adaptTopology adds few links, because the fourth release accepts only those of base.

@@ -75,12 +75,12 @@ func (s *standing) assignRegions(assignment *RegionAssignment, hash block.Hash) 
 }
 
 // completeRegionAssignment adds the serial, and the regions of the members that it omits. The name "" removes one.
-func (r *Roster) completeRegionAssignment(assignment *RegionAssignment) {
+func (s *standing) completeRegionAssignment(assignment *RegionAssignment) {
 	regions := map[block.MemberID]string{}
-	maps.Copy(regions, r.regions.Regions)
+	maps.Copy(regions, s.regions.Regions)
 	maps.Copy(regions, assignment.Regions)
 	maps.DeleteFunc(regions, func(_ block.MemberID, name string) bool { return name == "" })
-	*assignment = RegionAssignment{r.regions.Serial + 1, regions}
+	*assignment = RegionAssignment{s.regions.Serial + 1, regions}
 }
 
 // linkWithinRegions gives each vertex up to limit peers of its own region, beside those of the ring. It returns the

@@ -61,8 +61,8 @@ func (r *Roster) ListRevokedGovernors() []Governor {
 	})
 }
 
-func (r *Roster) isRevokedKey(key Key) bool {
-	return slices.ContainsFunc(r.members, func(member *Member) bool {
+func (s *standing) isRevokedKey(key Key) bool {
+	return slices.ContainsFunc(s.members, func(member *Member) bool {
 		return member.Revocation != nil && !member.HasVoidAdmission && member.hasRootKey(block.PublicKey(key))
 	})
 }

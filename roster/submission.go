@@ -46,8 +46,8 @@ func (r *Roster) CheckSubmission(update []byte) error {
 	return nil
 }
 
-func (r *Roster) hasEndpoints(moved *EndpointUpdate) bool {
-	member, ok := r.Member(moved.Member)
+func (s *standing) hasEndpoints(moved *EndpointUpdate) bool {
+	member, ok := s.memberByID[moved.Member]
 	return ok && slices.Equal(member.Endpoints, moved.Endpoints)
 }
 
@@ -112,7 +112,7 @@ func (r *Roster) CheckThreshold(amendment *Amendment) error {
 	return r.governance.checkSigners(amendment, false)
 }
 
-func (r *Roster) checkGovernorChange(amendment *Amendment) error {
+func (s *standing) checkGovernorChange(amendment *Amendment) error {
 	// A removal would become a legacy authority, and a revocation would not cross epochs.
 	if (amendment.isRemoval() || amendment.Revoke != nil) && amendment.Version != orderedVersion {
 		return errors.New("the amendment revokes a member or removes a governor's key by the rules of an earlier release; " +
@@ -123,7 +123,7 @@ func (r *Roster) checkGovernorChange(amendment *Amendment) error {
 	}
 	// Whatever a change names takes effect with it, whoever has signed that.
 	for _, hash := range slices.Concat(amendment.Removals, amendment.ChangeGovernors.Ratified) {
-		if !r.isInEffect[hash] {
+		if !s.isInEffect[hash] {
 			return fmt.Errorf("%w: the change of governors names amendment %s, which is not in effect",
 				ErrMissingDependency, hash)
 		}

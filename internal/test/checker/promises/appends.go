@@ -326,7 +326,7 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 
 // isRefusedAsErased reports whether entry's error names the block of winner, and that block may equal entry
 // and may have been erased or, for a verdict, lost by then.
-func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
+func (c *observations) isRefusedAsErased(entry, winner attempt) bool {
 	id := winner.receipt.ID
 	erasureSent, isErasureSent := c.erasureSent[id]
 	isErased := isErasureSent && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request)
@@ -335,7 +335,7 @@ func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
 }
 
 // holdsReferences reports whether nodes of the organization had exposed all references before the attempt.
-func (c *checker) holdsReferences(entry attempt) bool {
+func (c *observations) holdsReferences(entry attempt) bool {
 	for _, target := range entry.request.references {
 		var exposed uint64
 		for _, node := range listNodes(entry.node.Organization) {

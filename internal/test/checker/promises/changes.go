@@ -129,12 +129,12 @@ func (c *checker) addDecisionList(
 }
 
 // isOfAnotherRun reports whether id may be a record that this run did not append. It needs the whole trace.
-func (c *checker) isOfAnotherRun(id spec.ID) bool {
+func (c *observations) isOfAnotherRun(id spec.ID) bool {
 	return !c.setup.Exclusive && c.records[id] == nil && !c.importRecords[id]
 }
 
 // getFinalState returns the state of d once all nodes have converged.
-func (c *checker) getFinalState(d *decision) string {
+func (c *observations) getFinalState(d *decision) string {
 	if c.involvesDishonest(d) {
 		return d.finalState
 	}
@@ -142,7 +142,7 @@ func (c *checker) getFinalState(d *decision) string {
 }
 
 // isIntact reports whether record can be neither erased nor lost.
-func (c *checker) isIntact(record spec.ID) bool {
+func (c *observations) isIntact(record spec.ID) bool {
 	_, mayBeErased := c.erasureSent[record]
 	return !mayBeErased && !c.mayBeLost(record, math.MaxInt64)
 }

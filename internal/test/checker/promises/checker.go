@@ -149,7 +149,14 @@ func (c call) String() string {
 	return fmt.Sprintf("%s at %s from %.3f s to %.3f s", method, c.node, c.start.Seconds(), c.end.Seconds())
 }
 
-type checker struct {
+// checker checks the promises on an organization's own records and decisions.
+type checker struct{ graphChecker }
+
+// graphChecker checks the promises on blocks, their exposure, and barred members.
+type graphChecker struct{ observations }
+
+// observations is what the trace has shown so far. Its methods record and query that, and assert nothing.
+type observations struct {
 	report  *Report
 	setup   trace.Setup
 	network *spec.Network
@@ -176,7 +183,8 @@ type checker struct {
 }
 
 func newChecker() *checker {
-	c := &checker{
+	c := &checker{}
+	c.observations = observations{
 		report: &Report{
 			Outcomes:      map[Check]*Outcome{},
 			MaxHostStalls: map[string]time.Duration{},
@@ -233,7 +241,7 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 }
 
 // assert counts one evaluation of check, reports a violation unless holds is true, and returns holds.
-func (c *checker) assert(check Check, holds bool, format string, arguments ...any) bool {
+func (c *graphChecker) assert(check Check, holds bool, format string, arguments ...any) bool {
 	outcome := c.report.Outcomes[check]
 	outcome.AssertionCount++
 	if !holds {
@@ -394,7 +402,7 @@ func (c *checker) addEvent(event trace.Event) error {
 	return nil
 }
 
-func (c *checker) addSetup(_ call, _ trace.Event, setup trace.Setup, _ struct{}) (err error) {
+func (c *observations) addSetup(_ call, _ trace.Event, setup trace.Setup, _ struct{}) (err error) {
 	c.setup = setup
 	if c.network, err = spec.ParseGenesis(setup.Genesis); err != nil {
 		return err
@@ -414,7 +422,9 @@ func (c *checker) addStatus(at call, _ trace.Event, _ struct{}, status trace.Sta
 	return nil
 }
 
-func (c *checker) getMember(node trace.Node) spec.Member { return c.setup.Members[node.Organization] }
+func (c *observations) getMember(node trace.Node) spec.Member {
+	return c.setup.Members[node.Organization]
+}
 
 func listNodes(organization int) (nodes [trace.NodesPerOrganization]trace.Node) {
 	for index := range nodes {

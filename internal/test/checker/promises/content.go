@@ -92,7 +92,7 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 
 // mayBeOpen reports whether id is a record that was made with Append, had been answered by the end of at, and has
 // no closing.
-func (c *checker) mayBeOpen(at call, id spec.ID) bool {
+func (c *observations) mayBeOpen(at call, id spec.ID) bool {
 	d := c.decisions[id]
 	return d != nil && !d.isProposed &&
 		slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return c.wasSent(d, entry, at.end) }) &&
@@ -101,7 +101,7 @@ func (c *checker) mayBeOpen(at call, id spec.ID) bool {
 
 // mayAwaitOutcome reports whether id is the member's copy of another member's proposal that it has approved or still
 // may, and that the node had not shown to be closed or rejected before at.
-func (c *checker) mayAwaitOutcome(at call, id spec.ID) bool {
+func (c *observations) mayAwaitOutcome(at call, id spec.ID) bool {
 	for _, d := range c.decisions {
 		isApproval := slices.Contains(d.verdicts, verdict{id, trace.VerdictApprove})
 		if d.id.Creator == id.Creator || !isApproval && d.imports[id.Creator] != id {
@@ -115,7 +115,7 @@ func (c *checker) mayAwaitOutcome(at call, id spec.ID) bool {
 }
 
 // mayApprove reports whether member had approved d by the end of at, or is a party whose rejection was not exposed.
-func (c *checker) mayApprove(at call, d *decision, member spec.Member) bool {
+func (c *observations) mayApprove(at call, d *decision, member spec.Member) bool {
 	isParty := slices.Contains(d.parties, member)
 	for _, entry := range d.verdicts {
 		if entry.id.Creator == member && entry.name == trace.VerdictApprove {
@@ -311,13 +311,13 @@ func (c *checker) checkCommitment(at call, disclosure *spec.Disclosure) {
 	})
 }
 
-func (c *checker) addDiskScan(at call, _ trace.Event, _ struct{}, scan trace.DiskScan) error {
+func (c *observations) addDiskScan(at call, _ trace.Event, _ struct{}, scan trace.DiskScan) error {
 	c.diskScans[at.node] = scan.Found
 	return nil
 }
 
 // getSecretOwners returns the record of each salt and content prefix. It needs the whole trace.
-func (c *checker) getSecretOwners() map[spec.Hash]spec.ID {
+func (c *observations) getSecretOwners() map[spec.Hash]spec.ID {
 	owners := maps.Clone(c.salts)
 	for id, r := range c.records {
 		for _, secret := range r.secrets {
@@ -329,7 +329,7 @@ func (c *checker) getSecretOwners() map[spec.Hash]spec.ID {
 
 // listKeptSecrets returns, by member, the secrets in other members' terms that it keeps in a record
 // that it had not erased by limit.
-func (c *checker) listKeptSecrets(limit time.Duration) map[spec.Member]map[spec.Hash]bool {
+func (c *observations) listKeptSecrets(limit time.Duration) map[spec.Member]map[spec.Hash]bool {
 	kept := map[spec.Member]map[spec.Hash]bool{}
 	for _, member := range c.setup.Members {
 		kept[member] = map[spec.Hash]bool{}

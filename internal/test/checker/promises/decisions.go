@@ -70,7 +70,7 @@ func parseProposal(proposal trace.Proposal) (*spec.Disclosure, error) {
 }
 
 // getDecision returns the decision of a disclosure, and registers it if it is new.
-func (c *checker) getDecision(proposal trace.Proposal) (*decision, error) {
+func (c *observations) getDecision(proposal trace.Proposal) (*decision, error) {
 	disclosure, err := parseProposal(proposal)
 	if err != nil {
 		return nil, err
@@ -162,12 +162,12 @@ func (d *decision) computeHonestState(isIncluded func(verdict) bool) string {
 	return d.computeState(answers, false)
 }
 
-func (c *checker) involvesDishonest(d *decision) bool {
+func (c *observations) involvesDishonest(d *decision) bool {
 	return c.isDishonest(d.id.Creator) || slices.ContainsFunc(d.parties, c.isDishonest)
 }
 
 // isExposed reports whether the node of at had exposed an honest member's block before that call.
-func (c *checker) isExposed(at call, id spec.ID) bool {
+func (c *observations) isExposed(at call, id spec.ID) bool {
 	return id.Sequence <= c.getExposedSequence(at.node, id.Creator, at.start)
 }
 

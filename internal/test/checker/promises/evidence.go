@@ -26,18 +26,18 @@ func newEvidenceState() evidenceState {
 	}
 }
 
-func (c *checker) isDishonest(member spec.Member) bool {
+func (c *observations) isDishonest(member spec.Member) bool {
 	return c.setup.Dishonest != nil && *c.setup.Dishonest == member
 }
 
 // hasShownProof reports whether the node of at had returned the proof before that call.
-func (c *checker) hasShownProof(at call) bool {
+func (c *observations) hasShownProof(at call) bool {
 	shown, ok := c.proofTimes[at.node]
 	return ok && shown < at.start
 }
 
 // addEvidence verifies the proofs in one response, and checks that a list omits none.
-func (c *checker) addEvidence(at call, evidence []trace.Evidence) {
+func (c *graphChecker) addEvidence(at call, evidence []trace.Evidence) {
 	for _, entry := range evidence {
 		offender, ok := c.validProofs[string(entry.Proof)]
 		var err error
@@ -57,12 +57,12 @@ func (c *checker) addEvidence(at call, evidence []trace.Evidence) {
 		isDue := c.forkedAt > 0 && at.start > c.forkedAt+visibilityBound
 		c.assert(Evidence, len(evidence) > 0 || !isDue && !wasShownBefore(at, c.proofTimes),
 			"%s lists no proof of the fork that was visible at %.3f s; %s",
-			at, c.forkedAt.Seconds(), hostStalls{c, c.forkedAt, at.start})
+			at, c.forkedAt.Seconds(), hostStalls{c.hostStalls, c.forkedAt, at.start})
 	}
 }
 
 // checkMarks checks the flags of a block or a verdict of member.
-func (c *checker) checkMarks(at call, id spec.ID, isConvicted, isRevoked bool) {
+func (c *graphChecker) checkMarks(at call, id spec.ID, isConvicted, isRevoked bool) {
 	if c.isDishonest(id.Creator) {
 		c.assert(Evidence, isConvicted || !c.hasShownProof(at), "%s does not mark the convicted creator of %s", at, id)
 		c.checkRevokedMark(at, id, isRevoked)

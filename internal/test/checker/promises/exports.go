@@ -166,7 +166,7 @@ func (c *checker) checkExportedRecords(
 }
 
 // isAnsweredBy reports whether claimed has a verdict on proposal and the record in which the exporter still kept its terms.
-func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) bool {
+func (c *observations) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) bool {
 	d := c.decisions[proposal]
 	if d == nil {
 		return c.isOfAnotherRun(proposal)

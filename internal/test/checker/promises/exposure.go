@@ -72,7 +72,7 @@ func newExposureState() exposureState {
 	}
 }
 
-func (c *checker) addExposure(at call, id spec.ID) {
+func (c *observations) addExposure(at call, id spec.ID) {
 	if c.isDishonest(id.Creator) {
 		return
 	}
@@ -83,7 +83,7 @@ func (c *checker) addExposure(at call, id spec.ID) {
 }
 
 // getExposedSequence returns the highest sequence of creator that node had returned before limit.
-func (c *checker) getExposedSequence(node trace.Node, creator spec.Member, limit time.Duration) uint64 {
+func (c *observations) getExposedSequence(node trace.Node, creator spec.Member, limit time.Duration) uint64 {
 	history := c.exposures[chainAtNode{node, creator}]
 	if count := sort.Search(len(history), func(index int) bool { return history[index].time >= limit }); count > 0 {
 		return history[count-1].sequence
@@ -91,7 +91,7 @@ func (c *checker) getExposedSequence(node trace.Node, creator spec.Member, limit
 	return 0
 }
 
-func (c *checker) addStart(event trace.Event) {
+func (c *observations) addStart(event trace.Event) {
 	c.startTimes[event.Node] = event.End
 	delete(c.uptimes, event.Node)
 	c.suspendedSpans[event.Node].close(event.End)
@@ -99,7 +99,7 @@ func (c *checker) addStart(event trace.Event) {
 }
 
 // addAbsence checks an answer which says that its node does not expose the block at missing.
-func (c *checker) addAbsence(at call, missing position) {
+func (c *graphChecker) addAbsence(at call, missing position) {
 	if c.isDishonest(missing.creator) {
 		return
 	}
@@ -136,9 +136,9 @@ func (c *checker) addAbsence(at call, missing position) {
 }
 
 // addNotFound checks a not_found answer for a block that exists.
-func (c *checker) addNotFound(at call, id spec.ID) { c.addAbsence(at, getPosition(id)) }
+func (c *graphChecker) addNotFound(at call, id spec.ID) { c.addAbsence(at, getPosition(id)) }
 
-func (c *checker) addBlock(at call, event trace.Event, request trace.Lookup, response trace.BlockResult) error {
+func (c *graphChecker) addBlock(at call, event trace.Event, request trace.Lookup, response trace.BlockResult) error {
 	switch event.Code {
 	case "":
 		c.assert(Hashes, response.Block.ID == request.ID, "%s returned %s for %s", at, response.Block.ID, request.ID)
@@ -149,7 +149,7 @@ func (c *checker) addBlock(at call, event trace.Event, request trace.Lookup, res
 	return nil
 }
 
-func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
+func (c *graphChecker) addFrontier(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
 	interval, ok := c.uptimes[at.node]
 	if event.Code == "unavailable" && ok && !c.mayBeSuperseded(at) {
 		// A node that lags refuses to answer, which must not exempt it from P3.
@@ -170,7 +170,7 @@ func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier t
 	return nil
 }
 
-func (c *checker) checkVisibility(at call, getHead func(spec.Member) uint64) {
+func (c *graphChecker) checkVisibility(at call, getHead func(spec.Member) uint64) {
 	if c.setup.Partitioned {
 		return
 	}
@@ -181,7 +181,7 @@ func (c *checker) checkVisibility(at call, getHead func(spec.Member) uint64) {
 }
 
 // addFrontierUpdate checks one message of WatchFrontier, which has only the heads that changed since the previous one.
-func (c *checker) addFrontierUpdate(
+func (c *graphChecker) addFrontierUpdate(
 	at call,
 	event trace.Event,
 	query trace.FrontierQuery,
@@ -202,7 +202,7 @@ func (c *checker) addFrontierUpdate(
 }
 
 // addHeads checks the frontier that results from applying changed to previous, and returns it.
-func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) sequences {
+func (c *graphChecker) addHeads(at call, previous sequences, changed []spec.ID) sequences {
 	heads := sequences{}
 	maps.Copy(heads, previous)
 	for _, head := range changed {
@@ -249,7 +249,7 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 
 // checkDelay measures for how long the node of at and a node that exposes missing have both been answering and
 // connected.
-func (c *checker) checkDelay(at call, missing position) {
+func (c *graphChecker) checkDelay(at call, missing position) {
 	var delay time.Duration
 	var source trace.Node
 	for node, interval := range c.uptimes {
@@ -271,10 +271,10 @@ func (c *checker) checkDelay(at call, missing position) {
 	}
 	c.report.MaxVisibilityDelay = max(c.report.MaxVisibilityDelay, delay)
 	c.assert(Visibility, delay <= visibilityBound, "%s lacks %s:%d, which %s has exposed for %s; %s",
-		at, missing.creator, missing.sequence, source, delay, hostStalls{c, at.start - delay, at.start})
+		at, missing.creator, missing.sequence, source, delay, hostStalls{c.hostStalls, at.start - delay, at.start})
 }
 
-func (c *checker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {
+func (c *graphChecker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {
 	if event.Code == "" {
 		c.addEvidence(at, page.Evidence)
 		c.addBlocks(at, page.Blocks, page.Attestations, query.IncludeAttestations)
@@ -306,7 +306,7 @@ func (c *checker) addPage(at call, event trace.Event, query trace.Query, page tr
 }
 
 // addSessionBlock checks that a cursor yields block once, and after its predecessors.
-func (c *checker) addSessionBlock(at call, name string, block trace.Block) {
+func (c *graphChecker) addSessionBlock(at call, name string, block trace.Block) {
 	s := c.sessions[name]
 	previous := s.heads[block.Creator]
 	isNext := block.Sequence == previous+1
@@ -359,7 +359,7 @@ func (s *session) selectsCreator(creator spec.Member) bool {
 
 // checkSessions checks that each cursor, and a full listing of each node, reached everything from before the end of
 // the load.
-func (c *checker) checkSessions() {
+func (c *graphChecker) checkSessions() {
 	for organization := range c.setup.Members {
 		for _, node := range listNodes(organization) {
 			c.assert(
@@ -411,7 +411,7 @@ func (c *checker) checkSessions() {
 	}
 }
 
-func (c *checker) compareSelection(name string, actual, expected []spec.ID) {
+func (c *graphChecker) compareSelection(name string, actual, expected []spec.ID) {
 	unmatched := map[spec.ID]bool{}
 	for _, id := range actual {
 		unmatched[id] = true

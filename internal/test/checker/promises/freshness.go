@@ -61,7 +61,7 @@ func listProcesses(node trace.Node) []trace.Node {
 }
 
 // getShownSequence returns the highest sequence of creator that the organization of at had returned before that call.
-func (c *checker) getShownSequence(at call, creator spec.Member) (sequence uint64) {
+func (c *observations) getShownSequence(at call, creator spec.Member) (sequence uint64) {
 	for _, node := range listProcesses(at.node) {
 		sequence = max(sequence, c.getExposedSequence(node, creator, at.start))
 	}
@@ -69,7 +69,7 @@ func (c *checker) getShownSequence(at call, creator spec.Member) (sequence uint6
 }
 
 // isShown reports whether the organization of at had returned an honest member's block before that call.
-func (c *checker) isShown(at call, id spec.ID) bool {
+func (c *observations) isShown(at call, id spec.ID) bool {
 	return id.Sequence <= c.getShownSequence(at, id.Creator)
 }
 
@@ -83,7 +83,7 @@ func wasShownBefore(at call, times map[trace.Node]time.Duration) bool {
 
 // checkFreshness checks a negative answer: no node of its organization has shown missing before the call, and a
 // sibling can have reported during it.
-func (c *checker) checkFreshness(at call, missing position) {
+func (c *graphChecker) checkFreshness(at call, missing position) {
 	shown := c.getShownSequence(at, missing.creator)
 	c.assert(Freshness, shown < missing.sequence, "%s lacks %s:%d, but its organization had shown sequence %d",
 		at, missing.creator, missing.sequence, shown)
@@ -91,7 +91,7 @@ func (c *checker) checkFreshness(at call, missing position) {
 }
 
 // checkSiblingReport checks that a sibling can have reported, after since, a frontier without missing.
-func (c *checker) checkSiblingReport(at call, missing position, since time.Duration) {
+func (c *graphChecker) checkSiblingReport(at call, missing position, since time.Duration) {
 	mayHaveReported := func(sibling trace.Node) bool {
 		isSilent := c.suspendedSpans[sibling].covers(since, at.end) ||
 			c.cutSpans[trace.Link{From: sibling, To: at.node}].covers(since, at.end)
@@ -102,12 +102,12 @@ func (c *checker) checkSiblingReport(at call, missing position, since time.Durat
 	siblings := listNodes(at.node.Organization)
 	c.assert(Freshness, slices.ContainsFunc(siblings[:], mayHaveReported),
 		"%s lacks %s:%d, but since %.3f s each sibling has been down, cut off or ahead; %s",
-		at, missing.creator, missing.sequence, since.Seconds(), hostStalls{c, since, at.end})
+		at, missing.creator, missing.sequence, since.Seconds(), hostStalls{c.hostStalls, since, at.end})
 }
 
 // checkSilence treats a watch that has sent nothing since due as a negative answer just before this message or its end.
 // It needs to know when the node was paused, so it applies only to a run that injects the faults.
-func (c *checker) checkSilence(at call, due time.Duration, heads sequences) {
+func (c *graphChecker) checkSilence(at call, due time.Duration, heads sequences) {
 	at.start, at.method = at.end-deliveryDelay, "the silence of "+at.method
 	if !c.setup.Exclusive || at.start < due || c.suspendedSpans[at.node].overlaps(due, at.end) {
 		return

@@ -43,10 +43,10 @@ func newGraphState() graphState {
 
 func getPosition(id spec.ID) position { return position{id.Creator, id.Sequence} }
 
-func (c *checker) copyHighestSequences() sequences { return maps.Clone(c.highestSequences) }
+func (c *observations) copyHighestSequences() sequences { return maps.Clone(c.highestSequences) }
 
 // addID checks that no other response had another hash at the position of id.
-func (c *checker) addID(at call, id spec.ID) {
+func (c *graphChecker) addID(at call, id spec.ID) {
 	if c.isDishonest(id.Creator) {
 		return
 	}
@@ -59,7 +59,12 @@ func (c *checker) addID(at call, id spec.ID) {
 }
 
 // addBlocks verifies the headers of one response against their IDs and the attestations of that response.
-func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.Attestation, needsAttestations bool) {
+func (c *graphChecker) addBlocks(
+	at call,
+	blocks []trace.Block,
+	attestations []trace.Attestation,
+	needsAttestations bool,
+) {
 	attested := map[spec.ID]bool{}
 	for _, entry := range attestations {
 		key := spec.Hash(sha256.Sum256(entry.Encoding))
@@ -110,7 +115,7 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 }
 
 // getHeader returns the header of exactly id, or nil if no node returned it.
-func (c *checker) getHeader(id spec.ID) *spec.Header {
+func (c *observations) getHeader(id spec.ID) *spec.Header {
 	if c.isDishonest(id.Creator) {
 		return c.forkHeaders[id]
 	}
@@ -121,7 +126,7 @@ func (c *checker) getHeader(id spec.ID) *spec.Header {
 }
 
 // listHeaders returns every header that a node returned.
-func (c *checker) listHeaders() map[spec.ID]*spec.Header {
+func (c *observations) listHeaders() map[spec.ID]*spec.Header {
 	headers := maps.Clone(c.forkHeaders)
 	for at, header := range c.headers {
 		headers[c.getID(at)] = header
@@ -130,12 +135,12 @@ func (c *checker) listHeaders() map[spec.ID]*spec.Header {
 }
 
 // getID returns the ID of an honest member's block.
-func (c *checker) getID(at position) spec.ID {
+func (c *observations) getID(at position) spec.ID {
 	return spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]}
 }
 
 // checkGraph derives the credential and the dependencies of each block, and checks the keys of the attestations.
-func (c *checker) checkGraph() {
+func (c *graphChecker) checkGraph() {
 	for creator := range c.highestSequences {
 		var credential []byte
 		dependencies := sequences{}

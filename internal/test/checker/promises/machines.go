@@ -39,7 +39,7 @@ func newMachineState() machineState {
 	}
 }
 
-func (c *checker) addSecondProcess(event trace.Event) {
+func (c *observations) addSecondProcess(event trace.Event) {
 	isClone := event.Method == trace.MethodClone
 	c.secondProcesses[event.Node.Organization] = &secondProcess{original: event.Node, isClone: isClone}
 	if isClone {
@@ -48,7 +48,7 @@ func (c *checker) addSecondProcess(event trace.Event) {
 }
 
 // mayBeSuperseded reports whether another process with the index of the node of at may have fenced it.
-func (c *checker) mayBeSuperseded(at call) bool {
+func (c *observations) mayBeSuperseded(at call) bool {
 	return at.node.Index == trace.SecondProcessIndex || c.cloneSpans[at.node].overlaps(at.start, at.end)
 }
 
@@ -95,7 +95,7 @@ func (c *checker) addBackup(at call, _ trace.Event, _ struct{}, scan trace.DiskS
 }
 
 // addRestore forgets what the organization's nodes have exposed, as they have.
-func (c *checker) addRestore(at call, _ trace.Event, request trace.Restore, _ struct{}) error {
+func (c *observations) addRestore(at call, _ trace.Event, request trace.Restore, _ struct{}) error {
 	member, organization := c.getMember(at.node), at.node.Organization
 	added := restore{node: at.node, time: at.end, lastSequence: c.highestSequences[member], holder: request.Holder}
 	for _, attempts := range c.attempts {
@@ -119,7 +119,7 @@ func (c *checker) addRestore(at call, _ trace.Event, request trace.Restore, _ st
 }
 
 // mayBeLost reports whether a restore before limit may have lost the record of id.
-func (c *checker) mayBeLost(id spec.ID, limit time.Duration) bool {
+func (c *observations) mayBeLost(id spec.ID, limit time.Duration) bool {
 	for _, entry := range c.restores {
 		isAfterBackup := entry.savedSequence < id.Sequence && id.Sequence <= entry.lastSequence
 		if isAfterBackup && entry.time < limit && c.getMember(entry.node) == id.Creator {
@@ -129,7 +129,7 @@ func (c *checker) mayBeLost(id spec.ID, limit time.Duration) bool {
 	return false
 }
 
-func (c *checker) wasRestored(organization int, start, end time.Duration) bool {
+func (c *observations) wasRestored(organization int, start, end time.Duration) bool {
 	for _, entry := range c.restores {
 		if entry.node.Organization == organization && start <= entry.time && entry.time <= end {
 			return true
@@ -149,7 +149,7 @@ func (c *checker) checkRestoreWait(at call) {
 }
 
 // isCutOff reports whether all links from one organization to another were cut from start to end.
-func (c *checker) isCutOff(from, to int, start, end time.Duration) bool {
+func (c *observations) isCutOff(from, to int, start, end time.Duration) bool {
 	for _, node := range listNodes(from) {
 		if !c.cutSpans[trace.Link{From: node, To: trace.Node{Organization: to, Index: node.Index}}].covers(start, end) {
 			return false

@@ -29,7 +29,7 @@ func newNetworkState() networkState {
 	}
 }
 
-func (c *checker) addLinkChange(at call, event trace.Event, links []trace.Link, _ struct{}) error {
+func (c *observations) addLinkChange(at call, event trace.Event, links []trace.Link, _ struct{}) error {
 	for node := range c.uptimes {
 		c.markSeparated(node, at.end)
 	}
@@ -55,7 +55,7 @@ func (c *checker) addLinkChange(at call, event trace.Event, links []trace.Link, 
 }
 
 // markSeparated records which nodes origin cannot reach through answering nodes and links that work in both directions.
-func (c *checker) markSeparated(origin trace.Node, now time.Duration) {
+func (c *observations) markSeparated(origin trace.Node, now time.Duration) {
 	if len(c.cutCounts) == 0 {
 		return
 	}
@@ -76,7 +76,7 @@ func (c *checker) markSeparated(origin trace.Node, now time.Duration) {
 }
 
 // addQuorum checks that the organization kept acknowledging new records from event.Start to event.End.
-func (c *checker) addQuorum(event trace.Event) {
+func (c *graphChecker) addQuorum(event trace.Event) {
 	times := c.receiptTimes[event.Node.Organization]
 	first := sort.Search(len(times), func(index int) bool { return times[index] > event.Start })
 	previous := event.Start
@@ -90,13 +90,13 @@ func (c *checker) addQuorum(event trace.Event) {
 			previous.Seconds(),
 			next.Seconds(),
 			event.Message,
-			hostStalls{c, previous, next},
+			hostStalls{c.hostStalls, previous, next},
 		)
 		previous = next
 	}
 }
 
-func (c *checker) addHostStall(event trace.Event) {
+func (c *observations) addHostStall(event trace.Event) {
 	c.hostStalls = append(c.hostStalls, event)
 	c.report.MaxHostStalls[event.Message] = max(c.report.MaxHostStalls[event.Message], event.End-event.Start)
 }
@@ -104,13 +104,13 @@ func (c *checker) addHostStall(event trace.Event) {
 // hostStalls describes, in the message of a violation, the stalls of the checker's host between start and end. They
 // excuse nothing.
 type hostStalls struct {
-	checker    *checker
+	events     []trace.Event
 	start, end time.Duration
 }
 
 func (h hostStalls) String() string {
 	totals := map[string]time.Duration{}
-	for _, stall := range h.checker.hostStalls {
+	for _, stall := range h.events {
 		totals[stall.Message] += max(0, min(stall.End, h.end)-max(stall.Start, h.start))
 	}
 	return fmt.Sprintf("host stalls meanwhile: CPU %s, fsync %s", totals[trace.StallCPU], totals[trace.StallFsync])

@@ -5,7 +5,7 @@ import "github.com/salvora/blocklace/internal/test/checker/trace"
 // maxStreamCount is the limit of open streams at one node.
 const maxStreamCount = 512
 
-func (c *checker) addOverload(at call, _ trace.Event, _ struct{}, outcome trace.Overload) error {
+func (c *graphChecker) addOverload(at call, _ trace.Event, _ struct{}, outcome trace.Overload) error {
 	c.assert(
 		Overload,
 		outcome.OpenStreamCount <= maxStreamCount,
@@ -20,7 +20,7 @@ func (c *checker) addOverload(at call, _ trace.Event, _ struct{}, outcome trace.
 		outcome.IsServed,
 		"%s did not end stalled calls for a waiting one; %s",
 		at,
-		hostStalls{c, at.start, at.end},
+		hostStalls{c.hostStalls, at.start, at.end},
 	)
 	return nil
 }

@@ -66,7 +66,7 @@ func (c *checker) addPeriod(at call, event trace.Event, period trace.Period, bun
 }
 
 // listRecordsOfPeriod returns the records of all members in period. It needs the whole trace.
-func (c *checker) listRecordsOfPeriod(period trace.Period) []spec.ID {
+func (c *observations) listRecordsOfPeriod(period trace.Period) []spec.ID {
 	compare := func(id spec.ID, limit time.Time) int { return c.recordTimes[id].Compare(limit) }
 	if c.idsByTime == nil {
 		c.idsByTime = slices.SortedFunc(maps.Keys(c.recordTimes), func(a, b spec.ID) int {

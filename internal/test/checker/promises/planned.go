@@ -12,8 +12,16 @@ func (c *checker) checkPlannedWork(event trace.Event) {
 		}
 		wait := r.acknowledged - r.firstSent
 		c.report.MaxAppendWait = max(c.report.MaxAppendWait, wait)
-		c.assert(Availability, wait <= c.setup.MaxAppendGap,
-			"the append of %s at org-%d waited from %.3f s to %.3f s during %s; %s", id, event.Node.Organization,
-			r.firstSent.Seconds(), r.acknowledged.Seconds(), event.Message, hostStalls{c, r.firstSent, r.acknowledged})
+		c.assert(
+			Availability,
+			wait <= c.setup.MaxAppendGap,
+			"the append of %s at org-%d waited from %.3f s to %.3f s during %s; %s",
+			id,
+			event.Node.Organization,
+			r.firstSent.Seconds(),
+			r.acknowledged.Seconds(),
+			event.Message,
+			hostStalls{c.hostStalls, r.firstSent, r.acknowledged},
+		)
 	}
 }

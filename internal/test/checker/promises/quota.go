@@ -6,7 +6,7 @@ import (
 
 // addDishonestHead checks that a chain which a node exposes is within its creator's quota. A body is smaller than what
 // its block costs, and the trace is older than the network.
-func (c *checker) addDishonestHead(at call, head spec.ID) {
+func (c *graphChecker) addDishonestHead(at call, head spec.ID) {
 	if _, ok := c.chainBytes[head]; ok {
 		return // An earlier call had a lower limit.
 	}
@@ -21,7 +21,7 @@ func (c *checker) addDishonestHead(at call, head spec.ID) {
 }
 
 // countChainBytes adds the sizes of the bodies up to the dishonest member's block id. It needs the whole trace.
-func (c *checker) countChainBytes(id spec.ID) uint64 {
+func (c *observations) countChainBytes(id spec.ID) uint64 {
 	if header := c.forkHeaders[id]; header != nil && c.chainBytes[id] == 0 {
 		parent := spec.ID{Creator: id.Creator, Sequence: id.Sequence - 1, Hash: header.PreviousHash}
 		c.chainBytes[id] = c.countChainBytes(parent) + uint64(len(header.EncodeBody()))
@@ -30,7 +30,7 @@ func (c *checker) countChainBytes(id spec.ID) uint64 {
 }
 
 // checkBarredBlocks checks that in the end every node exposes each block of the barred member that any node returned.
-func (c *checker) checkBarredBlocks() {
+func (c *graphChecker) checkBarredBlocks() {
 	for organization := range c.setup.Members {
 		for _, node := range listNodes(organization) {
 			for id := range c.forkHeaders {

@@ -30,27 +30,27 @@ func newRevocationState() revocationState {
 	return revocationState{revocationTimes: map[trace.Node]time.Duration{}, pasts: map[spec.ID]map[spec.ID]bool{}}
 }
 
-func (c *checker) addRevocation(at call, _ trace.Event, lastGood spec.ID, _ struct{}) error {
+func (c *observations) addRevocation(at call, _ trace.Event, lastGood spec.ID, _ struct{}) error {
 	c.revocations = append(c.revocations, revocation{lastGood, at.end})
 	return nil
 }
 
-func (c *checker) hasShownRevocation(at call) bool {
+func (c *observations) hasShownRevocation(at call) bool {
 	shown, ok := c.revocationTimes[at.node]
 	return ok && shown < at.start
 }
 
 // hasShownBarring reports whether the node of at had returned the proof or the revocation before that call.
-func (c *checker) hasShownBarring(at call) bool {
+func (c *observations) hasShownBarring(at call) bool {
 	return c.hasShownProof(at) || c.hasShownRevocation(at)
 }
 
-func (c *checker) mayBeRevoked(at call) bool {
+func (c *observations) mayBeRevoked(at call) bool {
 	return len(c.revocations) > 0 && c.revocations[0].time < at.end
 }
 
 // addRoster checks that a revocation reaches every node, stays there, and that the lowest wins in the end.
-func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace.Roster) error {
+func (c *graphChecker) addRoster(at call, event trace.Event, _ struct{}, roster trace.Roster) error {
 	if event.Code != "" {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace
 			"%s lacks the revocation that could spread at %.3f s; %s",
 			at,
 			c.revokedAt.Seconds(),
-			hostStalls{c, c.revokedAt, at.start},
+			hostStalls{c.hostStalls, c.revokedAt, at.start},
 		)
 		return nil
 	}
@@ -91,7 +91,7 @@ func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace
 }
 
 // isInPast reports whether id is lastGood or precedes it in its chain. It needs the whole trace.
-func (c *checker) isInPast(id, lastGood spec.ID) bool {
+func (c *observations) isInPast(id, lastGood spec.ID) bool {
 	if c.pasts[lastGood] == nil {
 		c.pasts[lastGood] = map[spec.ID]bool{lastGood: true}
 		for header := c.forkHeaders[lastGood]; header != nil; {
@@ -103,14 +103,14 @@ func (c *checker) isInPast(id, lastGood spec.ID) bool {
 }
 
 // mayBeGood reports whether a revocation that was submitted before the end of at vouches for id.
-func (c *checker) mayBeGood(at call, id spec.ID) bool {
+func (c *observations) mayBeGood(at call, id spec.ID) bool {
 	return slices.ContainsFunc(c.revocations, func(entry revocation) bool {
 		return entry.time < at.end && c.isInPast(id, entry.lastGood)
 	})
 }
 
 // checkFinalFlag checks that, after the load, a flag is set on no block up to the last good one.
-func (c *checker) checkFinalFlag(at call, id spec.ID, name string) {
+func (c *graphChecker) checkFinalFlag(at call, id spec.ID, name string) {
 	c.deferred = append(c.deferred, func() {
 		if c.finalLastGood != nil && at.start > c.loadEnd {
 			c.assert(Revocation, !c.isInPast(id, *c.finalLastGood), "%s marks the good block %s as %s", at, id, name)
@@ -119,7 +119,7 @@ func (c *checker) checkFinalFlag(at call, id spec.ID, name string) {
 }
 
 // checkRevokedMark checks the flag revoked of a block or a verdict of the dishonest member.
-func (c *checker) checkRevokedMark(at call, id spec.ID, isRevoked bool) {
+func (c *graphChecker) checkRevokedMark(at call, id spec.ID, isRevoked bool) {
 	if isRevoked {
 		c.assert(Revocation, c.mayBeRevoked(at), "%s marks %s as revoked before any revocation", at, id)
 		c.checkFinalFlag(at, id, "revoked")
@@ -130,7 +130,7 @@ func (c *checker) checkRevokedMark(at call, id spec.ID, isRevoked bool) {
 }
 
 // checkDisputedFlag checks that an answer is disputed exactly if its member is barred and no revocation vouches for it.
-func (c *checker) checkDisputedFlag(at call, answer trace.MemberVerdict) {
+func (c *graphChecker) checkDisputedFlag(at call, answer trace.MemberVerdict) {
 	id := answer.BlockID
 	if !c.isDishonest(id.Creator) || !c.mayBeRevoked(at) {
 		c.assert(Verdicts, answer.Disputed == answer.MemberConvicted, "%s has inconsistent flags in %+v", at, answer)
@@ -151,7 +151,7 @@ func (c *checker) checkDisputedFlag(at call, answer trace.MemberVerdict) {
 }
 
 // checkBarredReference checks a receipt for a record that references the dishonest member.
-func (c *checker) checkBarredReference(first attempt, firstSent time.Duration) {
+func (c *graphChecker) checkBarredReference(first attempt, firstSent time.Duration) {
 	isKnownToAll := true
 	for _, node := range listNodes(first.node.Organization) {
 		isKnownToAll = isKnownToAll && c.hasShownBarring(call{node: node, start: firstSent})
@@ -159,6 +159,6 @@ func (c *checker) checkBarredReference(first attempt, firstSent time.Duration) {
 	c.assert(Evidence, !isKnownToAll, "%s accepted a reference to the barred member", first.call)
 }
 
-func (c *checker) referencesDishonest(r *request) bool {
+func (c *observations) referencesDishonest(r *request) bool {
 	return slices.ContainsFunc(r.references, func(id spec.ID) bool { return c.isDishonest(id.Creator) })
 }

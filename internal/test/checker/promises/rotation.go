@@ -13,7 +13,7 @@ type rotation struct {
 	key spec.PublicKey
 }
 
-func (c *checker) addRotation(at call, _ trace.Event, request trace.Rotation, _ struct{}) error {
+func (c *observations) addRotation(at call, _ trace.Event, request trace.Rotation, _ struct{}) error {
 	c.rotations = append(c.rotations, rotation{at, request.Key})
 	return nil
 }
@@ -40,7 +40,7 @@ func (c *checker) checkRotations() {
 }
 
 // mayLackSignature reports whether entry is a duplicate whose signing key may have been destroyed.
-func (c *checker) mayLackSignature(entry attempt, credential []byte) bool {
+func (c *observations) mayLackSignature(entry attempt, credential []byte) bool {
 	for _, last := range slices.Backward(c.rotations) {
 		if last.node.Organization == entry.node.Organization && last.end < entry.end {
 			return entry.receipt.Duplicate && last.key != spec.GetSigningKey(credential)

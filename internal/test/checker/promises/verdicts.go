@@ -47,7 +47,7 @@ func formatVerdictKey(member spec.Member, proposal spec.ID) string {
 }
 
 // wasSent reports whether a client had sent a request for the block of entry before limit.
-func (c *checker) wasSent(d *decision, entry verdict, limit time.Duration) bool {
+func (c *observations) wasSent(d *decision, entry verdict, limit time.Duration) bool {
 	isSent := func(sent attempt) bool { return sent.request.verdict == entry.name && sent.start < limit }
 	return c.isDishonest(entry.id.Creator) ||
 		slices.ContainsFunc(c.attempts[formatVerdictKey(entry.id.Creator, d.id)], isSent)
@@ -191,7 +191,7 @@ func (c *checker) checkListedState(at call, d *decision, state string, answers [
 }
 
 // isAudited reports whether the audit's listing of node has the dishonest member's block id.
-func (c *checker) isAudited(node trace.Node, id spec.ID) bool {
+func (c *observations) isAudited(node trace.Node, id spec.ID) bool {
 	s := c.sessions[fmt.Sprintf("audit/%s/all", node)]
 	return s != nil && s.forkBlocks[id]
 }

@@ -15,7 +15,7 @@ type ancestry struct {
 
 // getAncestors returns the highest sequence of each other creator among the ancestors of a block.
 // It needs the whole trace. The caller must not modify the result.
-func (c *checker) getAncestors(key ancestry) sequences {
+func (c *observations) getAncestors(key ancestry) sequences {
 	if ancestors, ok := c.ancestors[key]; ok {
 		return ancestors
 	}
@@ -42,7 +42,7 @@ func (c *checker) getAncestors(key ancestry) sequences {
 
 // addWitnesses checks that each witness is its member's first descendant of the requested block,
 // and that no member is omitted whose descendant the organization had shown.
-func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup, response trace.Witnesses) error {
+func (c *graphChecker) addWitnesses(at call, event trace.Event, request trace.Lookup, response trace.Witnesses) error {
 	target := request.ID
 	if event.Code == "not_found" {
 		c.addNotFound(at, target)

@@ -198,7 +198,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "accepted root keys do not vote", directory: "../roster",
-		original:    "electorate.addAcceptedRootKeys(&r.updateSet)",
+		original:    "electorate.addAcceptedRootKeys(updates)",
 		replacement: "",
 		expected:    `a minority has changed the roster`,
 		test:        "TestNoMinorityTakesOverAfterRandomAmendments",
