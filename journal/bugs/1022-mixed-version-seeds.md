@@ -1,9 +1,22 @@
-# 1022 and 1023: four of 1,000 new seeds with mixed versions fail (open)
+# 1022 and 1023: four of 1,000 new seeds with mixed versions failed
 
-- **1022,** seeds 9400352, 9400520 and 9400688. All three nodes are restored while one still has protocol version 4, so the cluster keeps its empty ID. Then one disk from before that restore returns.
-  In two seeds that node raises the signing alarm. In 9400520 it becomes the leader, by its higher term, and **both siblings** raise it. They keep their logs, but the alarm tells the operator to empty
-  them, although the leader's disk is the wrong one. The changelog already requires this release on all three nodes for a restore, but nothing enforces that. The simulated node of version 4
-  runs today's code, so this says nothing about three real nodes of the fourth release, which infer their histories.
-- **1023,** seed 9400988. During the first start, one disk is wiped and then rolled back. Both siblings close each link to that node as replaced, it raises no alarm, and all three wait for an answer.
-  The cause is not established.
-- **Tests.** `old_disk_after_mixed_restore_stops_signing.py` and `rollback_stalls_first_start.py` are expected to fail. Each runs its seed, so an unrelated change can make it pass.
+## 1022: a restore at mixed versions kept the empty cluster ID
+
+- **How it showed.** Seeds 9400352, 9400520 and 9400688. After a restore of all three nodes, one disk from before it returned. In two seeds that node raised the signing alarm. In
+  9400520 it became the leader, by its higher term, and **both siblings** raised it. Their alarm said to wipe them, although the leader's disk was the wrong one.
+- **Cause.** A leader waited for a founding only if some node had an offer. All three seeds restored empty disks, and a first start beside version 4 uses the offer up for the
+  empty ID. Reading the code showed two more paths: the fourth release's `lace restore` and `lace mark-restored` leave no offer, and a real leader of that release waits for no founding.
+  The simulator cannot show the last, since its version 4 runs today's code.
+- **Fix.** A node that is restored under the empty ID offers itself. Once it knows that the whole organization is restored, it ends its sessions with siblings of version 4, whose leader
+  needs all three, and names the node to upgrade. The restore of one disk beside running siblings is unaffected. The alarm now says how to tell which disk is the old one.
+- **Rejected.** Finalizing the upgrade at the start of a restore is less code, but one restored disk would then lock its two running siblings out.
+- **Tests.** Simulator `TestDiskFromBeforeARestoreAtMixedVersionsStopsNoSibling`, which returns wrong content states without the fix, and `TestRestoreWaitsUntilAllThreeNodesAreUpgraded` with the released program.
+- **Left.** A restore that three nodes of the fourth release have completed has no ID. The changelog says to destroy the disks from before it.
+
+## 1023: a first start at mixed versions stalled
+
+- **How it showed.** Seed 9400988. Both siblings closed each link to one node as replaced, it raised no alarm, and all three waited for an answer.
+- **Cause.** The wipe and the rollback were incidental: the node had restarted without its record, with an earlier clock. It learns from a sibling's hello which incarnation to exceed. But an
+  empty node blanks that field on links of version 4, so that it is not admitted, and both siblings were empty.
+- **Fix.** The field is blank only for the current process. Each link remembers the hello that it was sent, since that now depends on the receiver.
+- **Test.** `TestFirstStartAtMixedVersionsEndsAfterARestartWithAnEarlierClock`, of whose eight seeds four fail without the fix.

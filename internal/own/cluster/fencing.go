@@ -173,9 +173,9 @@ func (f *fence) announce() {
 		IsStarted: f.consensus.isStarted() && (!isStalled || f.record.isDurablyUnpaired()), IsStalled: isStalled,
 	}
 	for _, peer := range f.siblings {
-		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {
-			peer.hasSentHello = true
-			peer.outgoing.Add(f.adaptHello(hello, peer))
+		if adapted := f.adaptHello(hello, peer); peer.link != nil && adapted != peer.sentHello {
+			peer.sentHello = adapted
+			peer.outgoing.Add(f.addAges(adapted))
 			peer.isFlushDue = true
 		}
 	}
@@ -185,12 +185,21 @@ func (f *fence) announce() {
 	}
 }
 
-// adaptHello keeps a sibling of protocol version 4, which reads no membership, from admitting an empty node.
-func (f *fence) adaptHello(hello clusterwire.Hello, peer *sibling) *clusterwire.Hello {
-	if peer.outgoing.Version < protocol.V5 && hello.Membership.State == clusterid.Empty {
+// adaptHello keeps a sibling of protocol version 4, which reads no membership, from admitting a node that is empty or
+// being restored. A process that is refused anyway must learn which incarnation to exceed.
+func (f *fence) adaptHello(hello clusterwire.Hello, peer *sibling) clusterwire.Hello {
+	isEmpty := peer.outgoing.Version < protocol.V5 && hello.Membership.State == clusterid.Empty
+	if (isEmpty || f.blocksRestore(peer)) && (peer.hello == nil || f.hasCurrentIncarnation(peer)) {
 		hello.Incarnations[peer.nodeIndex] = clusterwire.Incarnation{}
 	}
-	return f.addAges(hello)
+	return hello
+}
+
+// blocksRestore reports a sibling of protocol version 4 during a restore of the organization. As the leader, it would
+// end the restore without a new cluster ID, and a disk from before the restore could then return as a member.
+func (f *fence) blocksRestore(peer *sibling) bool {
+	return peer.link != nil && peer.outgoing.Version < protocol.V5 && f.consensus.isStarted() &&
+		f.Application.GetChainState().IsRestored
 }
 
 func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
@@ -224,7 +233,8 @@ func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
 
 // updateSession admits a sibling whose process counts, and that belongs to this node's cluster.
 func (n *Node) updateSession(peer *sibling, isOutdated bool) {
-	mayAdmit := n.fence.mayAdmit(peer) && n.membership.isSameCluster(&peer.hello.Membership)
+	mayAdmit := n.fence.mayAdmit(peer) && n.membership.isSameCluster(&peer.hello.Membership) &&
+		!n.fence.blocksRestore(peer)
 	if peer.isAdmitted && (isOutdated || !mayAdmit) {
 		n.endSession(peer)
 	}

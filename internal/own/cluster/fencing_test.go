@@ -48,11 +48,11 @@ func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
 		Options: &Options{Process: new(Process)}, record: new(recordFile), consensus: new(consensus),
 		siblings: siblings{peer, new(sibling)}, incarnation: clusterwire.Incarnation{Counter: 2},
 	}
-	if f.announce(); peer.hasSentHello {
+	if f.announce(); peer.isFlushDue {
 		t.Error("a hello precedes the write of its incarnation")
 	}
-	f.record.durableIncarnation = f.incarnation
-	if f.announce(); !peer.hasSentHello {
+	f.record.durableIncarnation, f.record.Incarnations[0] = f.incarnation, f.incarnation
+	if f.announce(); !peer.isFlushDue {
 		t.Error("no hello follows the write")
 	}
 }

@@ -36,8 +36,8 @@ type connection struct {
 	incoming   clusterwire.FrameReader
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
-	// hasSentHello is set once this node has sent a hello, and hello is the latest that it has received.
-	hasSentHello bool
+	// sentHello is the latest hello that this node has sent, without its ages, and hello the latest that it has received.
+	sentHello    clusterwire.Hello
 	hello        *clusterwire.Hello
 	refusedTicks int
 	finalization finalizationReports

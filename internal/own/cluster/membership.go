@@ -133,7 +133,7 @@ func (m *membership) getNextRecord(isRecovered bool) clusterid.Record {
 		next = m.drawCluster(all)
 	case m.isEmpty():
 		next = m.selectCluster(all)
-	case m.Nonce == 0 && m.hasOfferingSibling(all) && !m.Application.GetChainState().IsConfirmed:
+	case m.Nonce == 0 && m.isOfferDue(all) && !m.Application.GetChainState().IsConfirmed:
 		next.Nonce = m.Random.Uint64() | 1
 	case m.State != clusterid.Member && isRecovered && m.Log.Durable().Index > 0:
 		next.State = clusterid.Member
@@ -161,8 +161,11 @@ func (m *membership) hasLostFounding(all claims) bool {
 	return false
 }
 
-func (m *membership) hasOfferingSibling(all claims) bool {
-	return m.isSameCluster(all[0]) && all[0].Nonce != 0 || m.isSameCluster(all[1]) && all[1].Nonce != 0
+// isOfferDue reports that a sibling has offered itself, or a restore under the zero ID. Protocol version 4 leaves no
+// offer with its mark of a restore, and a bootstrap beside it uses the offer up.
+func (m *membership) isOfferDue(all claims) bool {
+	return m.isSameCluster(all[0]) && all[0].Nonce != 0 || m.isSameCluster(all[1]) && all[1].Nonce != 0 ||
+		m.ID == (clusterid.ID{}) && m.Application.GetChainState().IsRestored
 }
 
 // isCofounder reports whether the node of claim offers a log that can share a cluster with this node's.
@@ -258,6 +261,12 @@ func (n *Node) advanceMembership() error {
 	}
 	if m.ID != (clusterid.ID{}) {
 		n.Upgrade.adoptVersion(protocol.V5)
+	}
+	for _, peer := range n.siblings {
+		if peer.hello != nil && peer.link.Version() < protocol.V5 { // fence.blocksRestore changes without a hello.
+			n.fence.announce()
+			n.updateSession(peer, false)
+		}
 	}
 	return nil
 }

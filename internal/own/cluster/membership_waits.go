@@ -15,6 +15,7 @@ import (
 const (
 	silentSiblingFormat = "an answer from node %d, because this node cannot tell whether its disk was rolled back"
 	bootstrapWait       = "a node with the bootstrap setting, because all three own chains are empty"
+	upgradeFormat       = "node %d to be upgraded, because a restore needs this release on all three"
 	survivorFormat      = "an operator, because two nodes have lost their data, and node %d may lack acknowledged " +
 		"records; bring back one of those disks, or run `lace recover`"
 )
@@ -79,6 +80,11 @@ func (m *membership) describeWait(isStarted bool) string {
 	if m.siblings[0].isAdmitted && m.siblings[1].isAdmitted {
 		return ""
 	}
+	for _, peer := range m.siblings {
+		if m.fence.blocksRestore(peer) {
+			return fmt.Sprintf(upgradeFormat, peer.nodeIndex)
+		}
+	}
 	all := m.getClaims()
 	if survivorIndex := m.findSurvivor(all); survivorIndex != NoNode {
 		return fmt.Sprintf(survivorFormat, survivorIndex)
@@ -120,13 +126,13 @@ func (m *membership) describeEmptyWait(all claims) string {
 func (n *Node) DescribeFoundingWait() string {
 	m := n.membership
 	all := m.getClaims()
-	if m.Nonce == 0 && !m.hasOfferingSibling(all) {
+	if m.Nonce == 0 && !m.isOfferDue(all) {
 		return ""
 	}
 	for i, claim := range all {
 		peer := m.siblings[i]
 		if claim != nil && peer.link.Version() < protocol.V5 {
-			return fmt.Sprintf("node %d to be upgraded, because a restore needs this release on all three", peer.nodeIndex)
+			return fmt.Sprintf(upgradeFormat, peer.nodeIndex)
 		} else if !m.isCofounder(claim) {
 			return fmt.Sprintf("node %d to join a new cluster, because a restore needs all three", peer.nodeIndex)
 		}

@@ -51,7 +51,9 @@ func (r *raftReceiver) admitRaftMessage(peer *sibling, message *raftpb.Message) 
 			return false, err
 		}
 		if hasConflict {
-			const format = "leader %d lacks entries that this node has committed; wipe this node's own chain after saving it"
+			const format = "leader %d lacks entries that this node has committed, so a disk is from before a restore; " +
+				"if the third node reports the same, save and wipe the leader's and restart the other two; " +
+				"only if the third works with the leader, wipe this node's own chain after saving it"
 			r.exclude(fmt.Sprintf(format, peer.nodeIndex))
 			return false, nil
 		}

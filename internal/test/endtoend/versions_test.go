@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestUpgradeIsShownAndBackupsFollowItsFinalization(t *testing.T) {
@@ -102,4 +103,34 @@ func TestNodeBelowTheActivatedFormatIsNotReady(t *testing.T) {
 		"failed format: the governors have activated format 3",
 	)
 	o.waitForStatusLine(`^1 .*  PROBLEM: the governors have activated format 3`)
+}
+
+// Two nodes of the previous release could elect each other, and end the restore without a cluster ID.
+func TestRestoreWaitsUntilAllThreeNodesAreUpgraded(t *testing.T) {
+	t.Parallel()
+	releases := listReleases(t)
+	release := buildRelease(t, releases[len(releases)-1])
+	organizations := startReleasedNetwork(t, release, 2)
+	o, path := organizations[0], filepath.Join(t.TempDir(), "backup.tar")
+	first := o.appendRecord().String()
+	organizations[1].waitForBlock(t, first)
+	requireNoError(t, exec.CommandContext(t.Context(), release, "--profile", o.Profile, "backup", path).Run())
+	o.stopAll()
+	for nodeIndex, program := range []string{release, release, executable} {
+		node := o.Nodes[nodeIndex]
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		requireNoError(t, exec.CommandContext(t.Context(), program, "restore", path, "--config", node.Config).Run())
+		o.processes[nodeIndex] = testnetwork.Must(devnet.StartProcess(program, node))
+	}
+	o.waitForMonitoring(2, "/readyz", http.StatusServiceUnavailable, "a restore needs this release on all three")
+	for nodeIndex := range 2 {
+		o.waitForMonitoring(nodeIndex, "/readyz", http.StatusServiceUnavailable, "node 2")
+	}
+	for nodeIndex := range 2 {
+		o.processes[nodeIndex].Stop()
+		o.startNodes(nodeIndex)
+	}
+	o.waitUntilReady()
+	o.checkContent(map[string]string{first: "record"})
+	o.waitForMonitoring(0, "/metrics", http.StatusOK, "lace_finalized_version 5\n")
 }

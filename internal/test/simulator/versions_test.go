@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestSeedsOfMixedVersions(t *testing.T) {
@@ -85,19 +86,55 @@ func TestFinalizationNeedsThreeNodesAndOutlastsEachDisk(t *testing.T) {
 	s.CheckFinalState()
 }
 
-func runKnownMixedSeed(t *testing.T, seed uint64) {
-	t.Helper()
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
-	RunMixedSeed(t, seed, getLog())
-}
-
-// Such a restore keeps the empty cluster ID, so nothing tells the earlier disk from a current one.
+// The restored nodes are empty, so they begin as a first start does, which a node of the previous version may join.
 func TestDiskFromBeforeARestoreAtMixedVersionsStopsNoSibling(t *testing.T) {
-	runKnownMixedSeed(t, 9400520)
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2, StartsAtPreviousVersion: true})
+	o := s.Organizations[0]
+	for _, node := range o.Nodes[1:] {
+		node.SetVersion(protocol.Current)
+	}
+	for range 3 { // The old disk gets a higher term than the restored ones reach.
+		o.appendAndWait(1)
+		leader := o.FindLeader()
+		leader.Kill()
+		o.appendAndWait(1)
+		leader.Start()
+		s.WaitForSync()
+	}
+	oldDisk, stale := o.SnapshotDisks().Disks[2], o.Nodes[2]
+	backup := newBackup(simdisk.New(0))
+	backup.isMarked = true
+	o.RestoreAll(backup)
+	o.Start()
+	o.appendAndWait(20)
+	s.WaitForSync()
+
+	o.PowerOff()
+	stale.RollBack(oldDisk)
+	stale.isFromBeforeRestore = true
+	o.Start()
+	o.appendAndWait(1)
+	s.CheckFinalState()
+	if !stale.hasDiscarded {
+		t.Errorf("%v has kept its disk from before the restore", stale)
+	}
 }
 
-func TestFirstStartEndsBesideANodeThatItsSiblingsTakeForReplaced(t *testing.T) {
-	runKnownMixedSeed(t, 9400988)
+// Each process has another clock offset, so about every second one must exceed an incarnation that its siblings know.
+func TestFirstStartAtMixedVersionsEndsAfterARestartWithAnEarlierClock(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		s := New(t, Config{
+			Seed: seed, OrganizationCount: 1, StartsAtPreviousVersion: true, MaxClockOffset: time.Hour, Log: getLog(),
+		})
+		nodes := s.Organizations[0].Nodes
+		heal := s.Partition(func(from, to *Node) bool { return from != nodes[1] && to != nodes[1] })
+		for range 2 {
+			s.Clock.RunFor(time.Second)
+			nodes[1].Wipe()
+			nodes[1].Start()
+		}
+		heal()
+		s.WaitUntilReady()
+	})
 }
