@@ -6,15 +6,32 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 )
 
-// Ports come from below the kernel's ephemeral range, so that no outgoing
-// connection takes the port of a node that is not running.
 const (
 	firstPort = 10000
-	portCount = 22000
+	// endPort precedes the default ephemeral ranges of Linux and macOS.
+	endPort = 32000
+	// minPortCount is the least number of ports that is worth avoiding the ephemeral range for.
+	minPortCount = 2000
 )
+
+// countPorts returns the number of ports from firstPort on that lie below the kernel's ephemeral range, so that no
+// outgoing connection takes the port of a node that is not running.
+var countPorts = sync.OnceValue(func() int {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems have the default.
+	return countPortsBelow(string(setting))
+})
+
+func countPortsBelow(ephemeralRange string) int {
+	var firstEphemeral int
+	if _, err := fmt.Sscan(ephemeralRange, &firstEphemeral); err != nil || firstEphemeral < firstPort+minPortCount {
+		return endPort - firstPort
+	}
+	return min(firstEphemeral, endPort) - firstPort
+}
 
 // reservations holds a UDP socket for each port that this process has handed
 // out. That leaves the TCP port free for the node, while other processes that
@@ -29,6 +46,7 @@ var reservations struct {
 func FindFreeAddresses(count int) ([]string, error) {
 	var addresses []string
 	var lastErr error
+	portCount := countPorts()
 	start := rand.N(portCount)
 	for offset := 0; len(addresses) < count; offset++ {
 		if offset == portCount {
@@ -46,6 +64,7 @@ func FindFreeAddresses(count int) ([]string, error) {
 // ReservePortRange is FindFreeAddresses for count consecutive ports. It lets a
 // process hold the ports of a devnet that outlives the process that creates it.
 func ReservePortRange(count int) (first int, err error) {
+	portCount := countPorts()
 	start, freeCount := rand.N(portCount), 0
 	for offset := range portCount {
 		port := firstPort + (start+offset)%portCount

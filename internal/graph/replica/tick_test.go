@@ -99,6 +99,21 @@ func TestSecondEntryHidesAPausedNode(t *testing.T) {
 	m.expectConvergence(300 * time.Millisecond)
 }
 
+// A quiet mesh has no continuous ticks, so no overdue frame reveals the pause (bug 38).
+func TestSecondEntryHidesAPausedNodeOfAQuietMesh(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2, 3)
+	for pausedIndex := range 3 {
+		m.publish(1, 1)
+		m.RunFor(2 * time.Second)
+		m.getNode(0, pausedIndex).loop.SetPaused(true)
+		m.publish(1, 1)
+		siblings := []*node{m.getNode(0, (pausedIndex+1)%3), m.getNode(0, (pausedIndex+2)%3)}
+		m.expectExposed(110*time.Millisecond, siblings, m.chains[1].Head())
+		m.getNode(0, pausedIndex).loop.SetPaused(false)
+	}
+}
+
 func (m *mesh) listHeads() (heads []block.ID) {
 	for _, chain := range m.chains {
 		heads = append(heads, chain.Head())
