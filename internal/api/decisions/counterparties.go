@@ -63,17 +63,24 @@ func (u *updater) reloadCounterparties() error {
 	return nil
 }
 
-// addCounterparties extends the position of next by the members of its new rows. Their lookups follow, and so cover
-// those heads.
-func (u *updater) addCounterparties(next *batch) {
-	for _, added := range next.added {
-		for _, member := range u.listMembers(added.proposal) {
-			if u.counterparties != nil && member != u.self {
-				u.counterparties[member] = struct{}{}
-				next.position.addMissingHead(u.view.Head(member))
+// addCounterparties extends the position of next by the members that only its new rows have, and returns those that are
+// not listed yet. The lookups of those rows follow, and so cover the heads. Any other member's head must precede the
+// step's matches, even if the position has none.
+func (u *updater) addCounterparties(next *batch) (added counterparties) {
+	added = counterparties{}
+	for i := 0; i < len(next.added) && u.counterparties != nil; i++ {
+		for _, member := range u.listMembers(next.added[i].proposal) {
+			if _, isListed := u.counterparties[member]; !isListed && member != u.self {
+				added[member] = struct{}{}
 			}
 		}
 	}
+	for member := range added {
+		if !u.isFollowed(member, next.position.standing) {
+			next.position.addMissingHead(u.view.Head(member))
+		}
+	}
+	return added
 }
 
 // listOmitted returns the argument of View.ScanMain that skips the blocks of all members that are not followed.

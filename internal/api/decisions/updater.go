@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -120,9 +121,10 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 	readSequence := max(u.current.recorded.Sequence, u.current.position.heads[u.self].Sequence)
 	// No block announces the records that a barred member has not published.
 	mayHaveRecords := lastOwnTagged > readSequence || isUrgent && next.position.standing.isBarred(u.self)
+	var newCounterparties counterparties
 	if isRequested || !u.isLoaded || mayHaveRecords {
 		hasBacklog, err = next.readRecords(ctx, readSequence+1)
-		u.addCounterparties(next)
+		newCounterparties = u.addCounterparties(next)
 		if err == nil && !hasBacklog && time.Since(u.floorAt) >= floorInterval {
 			u.floorAt = time.Now()
 			u.finder.floors.add(floor{next.readSequence, indexEnd})
@@ -143,6 +145,7 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 		u.matcher.addMatches(matches...)
 		return false, err
 	}
+	maps.Copy(u.counterparties, newCounterparties)
 	if u.current, u.whole, u.isReevaluating = next.checkpoint, next.whole, next.isReevaluating; !hasBacklog {
 		u.version, u.isLoaded = version, true
 	}

@@ -49,7 +49,8 @@ func (p *party) followDecisions(ctx context.Context) error {
 		for i := 0; i < len(response.GetChanges()) && err == nil; i++ {
 			err = p.addChange(response.GetChanges()[i])
 		}
-		if err != nil {
+		// The end of ctx also ends the step that waits, whose error says more.
+		if err != nil && (response != nil || ctx.Err() == nil) {
 			return fmt.Errorf("stream of %s: %w", p.name, err)
 		}
 	}
