@@ -1,12 +1,17 @@
 # A lost approval holds an expired trade
 
-**Open.** Found by a model acting as tester, on real nodes.
+**Found by.** A model acting as tester, on real nodes.
 
-**How it shows.** A restore loses a party's approval, and the trade expires. A submission with a later deadline is `already_exists`. One with the old deadline imports the
+**How it showed.** A restore loses a party's approval, and the trade expires. A submission with a later deadline is `already_exists`. One with the old deadline imports the
 decision and reports `expired`, and the later one then settles.
 
 **Cause.** Only equal terms, which include the deadline, open the proposal. Without them the node cannot read the rule, and so cannot tell that it has expired.
 
-**Options.** Try the deadlines of the last days, at one hash each; or name the old deadline's submission in the error.
+**Fix.** If the trade's own deadline does not open a proposal that has a lost own block, the node tries each earlier minute of two rotation intervals, and imports the decision that
+opens. Its votes then release the trade, or do not. The same holds after the proposer has cancelled the expired decision, where the lost approval's mark held the trade.
 
-**Test.** `testdata/known-issues/lost_approval_holds_expired_trade.py`.
+**Rejected.** The deadline in the proposal's tag, which has no byte left. An error that only names the remedy.
+
+**Left.** A submission that also changes the terms or the notaries is `already_exists` until the old one is repeated. Terms above 16 KiB shorten the 14 days in proportion.
+
+**Test.** matching `TestTradeWithALostApprovalTakesALaterDeadlineOnlyOnceItHasExpired`.

@@ -3,6 +3,7 @@ package matching
 import (
 	"context"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -10,6 +11,13 @@ import (
 	"github.com/salvora/blocklace/inbox"
 	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
+)
+
+const (
+	// maxDeadlineBytes of terms are hashed in about half a second. They cover 14 days of deadlines for terms of 16 KiB.
+	maxDeadlineBytes = 320 << 20
+	// maxNotaryLead is by how many minutes the notaries' clocks may be ahead of the node's.
+	maxNotaryLead = 120
 )
 
 // lostProposals caches the own proposals whose records a restore may have lost. The counterparty can have approved
@@ -89,6 +97,24 @@ func (s *Service) searchOwnRange(ctx context.Context, search *lostSearch, pairs 
 	}
 	search.nextSequence = stored.Last() + 1
 	return ctx.Err()
+}
+
+// openLost opens a proposal in whose decision the member has taken part by a lost record. The trade can have expired, and have a
+// later deadline by now, so it also tries the minutes in which the proposal's key can have been live, within maxDeadlineBytes.
+// See journal/bugs/1015-lost-approval-holds-an-expired-trade.md.
+func (p *planner) openLost(ctx context.Context, lost *candidate) *block.Disclosure {
+	disclosure, tried := lost.open(p.trade), *p.trade
+	if len(tried.Notaries) == 0 {
+		return disclosure
+	}
+	next := min(block.GetMinute(time.Now())+maxNotaryLead, block.GetMinute(tried.Deadline))
+	remainingCount := min(int(2*p.options.RotationInterval/time.Minute)+maxNotaryLead+1, maxDeadlineBytes/(len(tried.Terms)+1))
+	for ; disclosure == nil && remainingCount > 0 && next > 0 && ctx.Err() == nil; remainingCount, next = remainingCount-1, next-1 {
+		yield.ToPoller()
+		tried.Deadline = next.GetStart()
+		disclosure = lost.open(&tried)
+	}
+	return disclosure
 }
 
 func (s *Service) listOutgoing(party block.MemberID, keyCount int) []pair {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -212,5 +213,38 @@ func TestBacklogOfSettledTradesDoesNotOverflowTheTable(t *testing.T) {
 	f.receiveAll()
 	if err := f.catchUp(t.Context()); !errors.Is(err, errBehind) || f.getAddedCount() >= maxEntryCount/2 {
 		t.Errorf("the call returns %v after %d entries, expected it to leave the backlog", err, f.getAddedCount())
+	}
+}
+
+func TestTradeWithALostApprovalTakesALaterDeadlineOnlyOnceItHasExpired(t *testing.T) {
+	for _, outcome := range []string{"open", "expired", "expired and cancelled"} {
+		f, trade, now := startFixture(t, 3), newTrade("terms"), block.GetMinute(time.Now())
+		proposer, notary := f.peers[0], f.peers[1]
+		trade.Deadline, trade.Notaries = (now + 60).GetStart(), []block.MemberID{notary.id}
+		first := f.proposeAs(proposer, trade)
+		notary.AppendHeader(block.Header{
+			Tags: block.NewStampTags(now), Pointers: []block.Pointer{{ID: first.Block, Kind: block.PointerReference}},
+		})
+		f.receiveAll()
+		f.expectStep(proposer, trade, TradeApproved, first.Block)
+		f.own.loseLastRecord()
+		if outcome != "open" {
+			notary.AppendHeader(block.Header{Tags: block.NewStampTags(now + 60)})
+		}
+		if outcome == "expired and cancelled" {
+			proposer.answer(first, block.VerdictCancel)
+		}
+		trade.Deadline = (now + 600).GetStart()
+		second := f.proposeAs(proposer, trade).Block
+		f.receiveAll()
+		if outcome != "open" {
+			f.expectStep(proposer, trade, TradeApproved, second)
+			continue
+		}
+		step := retry(f, func() (*Step, error) { return f.PlanStep(t.Context(), proposer.id, trade) })
+		f.check(f.options.Decisions.Import(t.Context(), step.Disclosure, "").Err)
+		if _, err := f.PlanStep(t.Context(), proposer.id, trade); connect.CodeOf(err) != connect.CodeAlreadyExists {
+			t.Errorf("a later deadline returns %v before the expiry, expected already_exists", err)
+		}
 	}
 }

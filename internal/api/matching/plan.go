@@ -2,6 +2,7 @@ package matching
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -249,7 +250,7 @@ func (p *planner) findCandidates(ctx context.Context) (match, lost *candidate, e
 		switch p.Shown = append(p.Shown, incoming); {
 		case incoming.ReleasesTrade(p.options.Self):
 			// The mark of a lost approval holds the trade until a record shows that it was cancelled.
-			if lost == nil && incoming.GetVerdict(p.options.Self) == block.VerdictApprove && next.open(p.trade) != nil {
+			if lost == nil && incoming.GetVerdict(p.options.Self) == block.VerdictApprove && p.openLost(ctx, next) != nil {
 				lost = next
 			}
 		case incoming.GetVerdict(p.options.Self) != 0:
@@ -293,8 +294,8 @@ func (p *planner) planUnbound(ctx context.Context) error {
 	case err != nil:
 		return err
 	case lost != nil:
-		if p.Disclosure = lost.open(p.trade); p.Disclosure == nil {
-			return newOtherTermsError(p.trade, lost.ID)
+		if p.Disclosure = p.openLost(ctx, lost); p.Disclosure == nil {
+			return cmp.Or(ctx.Err(), newOtherTermsError(p.trade, lost.ID))
 		}
 		return nil
 	case p.options.Replica.IsBarred(p.id.Counterparty):
