@@ -13,9 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/decision"
-	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // proposalWait is how long a node waits for the block of a proposal. A disclosure travels by the
@@ -31,40 +28,9 @@ func (c *Client) RecordProposal(
 	ctx context.Context,
 	request *lacev1.RecordProposalRequest,
 ) (*lacev1.RecordProposalResponse, error) {
-	response, err := c.LaceServiceClient.RecordProposal(ctx, &lacev1.RecordProposalRequest{
+	return c.LaceServiceClient.RecordProposal(ctx, &lacev1.RecordProposalRequest{
 		Record: c.withIdempotencyKey(request.GetRecord()), Rule: request.GetRule(), Parts: request.GetParts(),
 	})
-	if err == nil {
-		err = checkNotariesRecorded(request.GetRule(), response.GetReceipt(), response.GetDisclosure())
-	}
-	return response, err
-}
-
-// RecordVerdict fails, like RecordProposal, if the node has ignored the notaries of a supersession's rule.
-func (c *Client) RecordVerdict(
-	ctx context.Context,
-	request *lacev1.RecordVerdictRequest,
-) (*lacev1.RecordVerdictResponse, error) {
-	response, err := c.LaceServiceClient.RecordVerdict(ctx, request)
-	if err == nil {
-		err = checkNotariesRecorded(request.GetRule(), response.GetReceipt(), response.GetDisclosure())
-	}
-	return response, err
-}
-
-func checkNotariesRecorded(rule *lacev1.Rule, receipt *lacev1.AppendResponse, document []byte) error {
-	if len(rule.GetNotaries()) == 0 {
-		return nil
-	}
-	var disclosure block.Disclosure
-	if jsonfile.Decode(document, &disclosure) == nil {
-		if proposal, err := decision.OpenProposal(&disclosure); err == nil && proposal.HasNotaries() {
-			return nil
-		}
-	}
-	return connect.Errorf(connect.CodeFailedPrecondition,
-		"a node of the previous release has recorded proposal %s without its notaries; cancel it, and finalize the upgrade",
-		receipt.GetId())
 }
 
 // Propose is ProposeWithRule for a proposal that names no parties.

@@ -75,7 +75,5 @@ Half of the model's histories run with a limit of one row. Holding back the nota
 ## What is left
 
 - A bundle proves no expiry, and no other outcome if a notary has missed it.
-- A node of the previous release ignores the unknown field `notaries` in a binary request, and refuses it in JSON. The Go client, and so the gateway and the command line, detect that.
-  Only a request that such a node refuses would end it, as with a second field for the parties, which every later program would have to use.
 - An audit directory takes no date. The date of its last block covers it.
 - A node lists no other member's last stamp, so only the notary's own alert reports that it has stopped.

@@ -91,7 +91,7 @@ const (
 	DecisionState_DECISION_STATE_PENDING DecisionState = 1
 	// The rule is met, so the proposer may commit. With notaries, this and the previous state last until their votes.
 	DecisionState_DECISION_STATE_APPROVED DecisionState = 2
-	// Too many parties have rejected.
+	// Too many parties have rejected. With notaries, a party can still approve.
 	DecisionState_DECISION_STATE_REJECTED DecisionState = 3
 	// The proposer has committed, and the node holds the approvals that the rule requires.
 	DecisionState_DECISION_STATE_COMMITTED  DecisionState = 4
@@ -579,12 +579,15 @@ type Rule struct {
 	// In a response, the name of each party.
 	PartyNames []string `protobuf:"bytes,4,rep,name=party_names,json=partyNames,proto3" json:"party_names,omitempty"`
 	// An odd number, up to 7, of members other than the proposer and the parties. Only a majority of their votes then closes
-	// the decision, which expires unless they stamp its commit and approvals before the deadline.
+	// the decision, which expires unless they stamp its commit and approvals before the deadline. See notarized_parties.
 	Notaries []string `protobuf:"bytes,5,rep,name=notaries,proto3" json:"notaries,omitempty"`
 	// In a response, the name of each notary.
-	NotaryNames   []string `protobuf:"bytes,6,rep,name=notary_names,json=notaryNames,proto3" json:"notary_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotaryNames []string `protobuf:"bytes,6,rep,name=notary_names,json=notaryNames,proto3" json:"notary_names,omitempty"`
+	// Replaces parties in a request with notaries. A node of the previous release then refuses the rule, where it would
+	// otherwise ignore the notaries. Responses always have parties.
+	NotarizedParties []string `protobuf:"bytes,7,rep,name=notarized_parties,json=notarizedParties,proto3" json:"notarized_parties,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -655,6 +658,13 @@ func (x *Rule) GetNotaries() []string {
 func (x *Rule) GetNotaryNames() []string {
 	if x != nil {
 		return x.NotaryNames
+	}
+	return nil
+}
+
+func (x *Rule) GetNotarizedParties() []string {
+	if x != nil {
+		return x.NotarizedParties
 	}
 	return nil
 }
@@ -2288,7 +2298,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"supersedes\x120\n" +
 	"\aclosing\x18\n" +
 	" \x01(\v2\x16.lace.v1.MemberVerdictR\aclosing\x12)\n" +
-	"\x05trade\x18\v \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\xe7\x01\n" +
+	"\x05trade\x18\v \x01(\v2\x13.lace.v1.TradeLabelR\x05trade\"\x94\x02\n" +
 	"\x04Rule\x12\x18\n" +
 	"\aparties\x18\x01 \x03(\tR\aparties\x12-\n" +
 	"\x12required_approvals\x18\x02 \x01(\rR\x11requiredApprovals\x126\n" +
@@ -2296,7 +2306,8 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\vparty_names\x18\x04 \x03(\tR\n" +
 	"partyNames\x12\x1a\n" +
 	"\bnotaries\x18\x05 \x03(\tR\bnotaries\x12!\n" +
-	"\fnotary_names\x18\x06 \x03(\tR\vnotaryNames\"\x90\x01\n" +
+	"\fnotary_names\x18\x06 \x03(\tR\vnotaryNames\x12+\n" +
+	"\x11notarized_parties\x18\a \x03(\tR\x10notarizedParties\"\x90\x01\n" +
 	"\x15RecordProposalRequest\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.lace.v1.AppendRequestR\x06record\x12!\n" +
 	"\x04rule\x18\x02 \x01(\v2\r.lace.v1.RuleR\x04rule\x12$\n" +

@@ -89,7 +89,9 @@ func (f *proposalFlags) loadRequest(
 ) (request *lacev1.RecordProposalRequest, err error) {
 	request = new(lacev1.RecordProposalRequest)
 	if len(f.rule.GetParties()) > 0 {
-		request.Rule = &f.rule
+		if request.Rule = &f.rule; len(f.rule.GetNotaries()) > 0 {
+			f.rule.Parties, f.rule.NotarizedParties = nil, f.rule.GetParties()
+		}
 	} else if f.rule.GetRequiredApprovals() != 0 || f.rule.GetDeadline() != nil || len(f.rule.GetNotaries()) > 0 {
 		return nil, errors.New("--approvals, --deadline and --notaries need --parties")
 	}

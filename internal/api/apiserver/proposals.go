@@ -85,8 +85,17 @@ func (s *decisionService) parseRule(
 	if request == nil {
 		return nil, names, nil
 	}
+	parties, misplaced := request.GetParties(), request.GetNotarizedParties()
+	if len(request.GetNotaries()) > 0 {
+		parties, misplaced = misplaced, parties
+	}
+	if len(misplaced) > 0 {
+		return nil, names, newInvalidArgument(
+			"rule has %d notaries; expected the parties in rule.notarized_parties if it has any, and else in rule.parties",
+			len(request.GetNotaries()))
+	}
 	rule = &decision.Rule{RequiredApprovals: int(request.GetRequiredApprovals())}
-	if rule.Parties, names, err = s.resolveParties(ctx, request.GetParties()); err != nil {
+	if rule.Parties, names, err = s.resolveParties(ctx, parties); err != nil {
 		return nil, names, err
 	}
 	slices.SortFunc(rule.Parties, block.MemberID.Compare)

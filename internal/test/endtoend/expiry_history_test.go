@@ -105,12 +105,18 @@ func TestPreviousReleaseSyncsStampsAndRefusesARuleWithNotaries(t *testing.T) {
 
 	propose := func(o, party *organization) (*lacev1.Proposal, error) {
 		return o.api.ProposeWithRule(newContext(t), &lacev1.AppendRequest{Terms: []byte("terms")}, &lacev1.Rule{
-			Parties: []string{party.Name}, Notaries: []string{notary.Name},
+			NotarizedParties: []string{party.Name}, Notaries: []string{notary.Name},
 			Deadline: timestamppb.New((block.GetMinute(time.Now()) + 60).GetStart()),
 		})
 	}
 	_, err := propose(outdated, proposer)
-	requireCode(t, err, connect.CodeFailedPrecondition)
+	requireCode(t, err, connect.CodeInvalidArgument)
+	// No program can come to rely on the request whose notaries the previous release ignores.
+	_, err = proposer.api.ProposeWithRule(newContext(t), &lacev1.AppendRequest{Terms: []byte("terms")}, &lacev1.Rule{
+		Parties: []string{outdated.Name}, Notaries: []string{notary.Name},
+		Deadline: timestamppb.New((block.GetMinute(time.Now()) + 60).GetStart()),
+	})
+	requireCode(t, err, connect.CodeInvalidArgument)
 	proposal := testnetwork.Must(propose(proposer, outdated))
 	_, err = outdated.api.Approve(newContext(t), proposal.GetDisclosure(), nil)
 	requireCode(t, err, connect.CodeInvalidArgument)

@@ -68,7 +68,8 @@ func (e *expiryTest) propose(deadline time.Time, notaryCount int) *lacev1.Propos
 		newContext(e.T),
 		&lacev1.AppendRequest{Terms: []byte("terms")},
 		&lacev1.Rule{
-			Parties: []string{e.party.Name}, Deadline: timestamppb.New(deadline), Notaries: e.notaryNames[:notaryCount],
+			NotarizedParties: []string{e.party.Name}, Deadline: timestamppb.New(deadline),
+			Notaries: e.notaryNames[:notaryCount],
 		},
 	)
 	requireNoError(e.T, err)

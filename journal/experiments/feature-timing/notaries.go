@@ -47,7 +47,9 @@ func newExpiryFeatures(own, other *client.Client, writeFile func([]byte) string,
 	deadline := time.Now().Add(time.Hour).Truncate(time.Minute)
 	newRequest := func(scale int) *lacev1.RecordProposalRequest {
 		request := newProposalRequest(scale * 16 << 10)
-		request.Rule = &lacev1.Rule{Parties: []string{"org-1"}, Notaries: []string{"org-2"}, Deadline: timestamppb.New(deadline)}
+		request.Rule = &lacev1.Rule{
+			NotarizedParties: []string{"org-1"}, Notaries: []string{"org-2"}, Deadline: timestamppb.New(deadline),
+		}
 		return request
 	}
 	approve := func(scale int) *lacev1.Proposal {
