@@ -70,7 +70,7 @@ func (e *evidence) listTaggedBlocks() []*attestedBlock {
 	return tagged
 }
 
-// findAnswers returns each member's earliest verdict in the bundle, and notes its others.
+// findAnswers returns each member's earliest verdict in the bundle, or its reversal, and notes the later ones.
 //
 // The first release, whose proposals have neither tag nor rule, read only verdicts that reference
 // the proposal. For such a proposal those take precedence, so that its bundles keep their meaning.
@@ -93,10 +93,14 @@ func (e *evidence) findAnswers(subject *attestedBlock, notes noteSet) []decision
 			notes.addIf(index != 0, NoteAmbiguousVerdict, verdicts[0].Block)
 			index = max(index, 0)
 		}
-		answers = append(answers, verdicts[index])
+		answer := verdicts[index]
 		for _, repeated := range verdicts[index+1:] {
 			notes.addIf(true, NoteRepeatedVerdict, repeated.Block)
+			if subject.proposal.IsReversal(answer.Verdict, repeated.Verdict) {
+				answer = repeated
+			}
 		}
+		answers = append(answers, answer)
 	}
 	return answers
 }
@@ -133,6 +137,10 @@ func (e *evidence) checkAnswers(report *DecisionReport, notes noteSet) {
 		named = commit.Approvals
 		isUnproved := len(named) == 0 || commit.MeetsRule != nil && !*commit.MeetsRule
 		notes.addIf(isUnproved && !report.HasNotaries(), NoteCommitUnproved, commit.ID)
+	}
+	// An earlier rejection voids even a named approval, and a further party has then seen the decision fail.
+	if report.Rule != nil && len(report.Rule.Parties) > 1 && !report.HasNotaries() {
+		named = nil
 	}
 	isClosed := false
 	for i := range report.Answers {

@@ -61,6 +61,17 @@ func (p *Proposal) MayAnswer(member block.MemberID) bool {
 	return member == p.ID.Creator || p.Rule == nil || p.Rule.HasParty(member)
 }
 
+// IsReversible reports whether an approval that follows verdict on its branch is an answer too. That holds for a rejection
+// under notaries, because a bundle could omit it, and would then prove another outcome than the nodes have.
+func (p *Proposal) IsReversible(verdict block.Verdict) bool {
+	return verdict == block.VerdictReject && p.HasNotaries()
+}
+
+// IsReversal reports whether later is an answer although earlier precedes it on its branch.
+func (p *Proposal) IsReversal(earlier, later block.Verdict) bool {
+	return later == block.VerdictApprove && p.IsReversible(earlier)
+}
+
 // ComputeTags returns the tag of each verdict that one of members may give.
 func (p *Proposal) ComputeTags(members ...block.MemberID) []block.Tag {
 	tags := make([]block.Tag, 0, 2*len(members)+1)

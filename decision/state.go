@@ -15,7 +15,7 @@ const (
 	Pending State = iota + 1
 	// Approved means that the rule is met, so the proposer may commit.
 	Approved
-	// Rejected means that too many parties have rejected for the rule to be met.
+	// Rejected means that too many parties have rejected for the rule to be met. With notaries it is not final.
 	Rejected
 	// Committed means that the proposer has committed, and that the approvals exist.
 	Committed
@@ -55,7 +55,7 @@ func (s State) String() string {
 // MarshalText returns the state's name.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// Answer is a verdict that is its member's first on one branch of the member's chain.
+// Answer is a verdict that is its member's first on one branch of the member's chain, or the first reversal of that.
 type Answer struct {
 	Block   block.ID
 	Verdict block.Verdict

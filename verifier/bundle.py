@@ -189,9 +189,11 @@ class AttestedBlocks:
                 has_reference = [proposal.id in block.references for block, _ in verdicts]
                 notes.add_codes(verdicts[0][0].id, ambiguous_verdict=not has_reference[0])
                 index = has_reference.index(True) if any(has_reference) else 0
-            answers[verdicts[index][0].id] = verdicts[index][1]
             for block, _ in verdicts[index + 1 :]:
                 notes.add_codes(block.id, repeated_verdict=True)
+            if proposal.rule and proposal.rule.notaries:
+                index = next((i for i, (_, verdict) in enumerate(verdicts) if verdict == "approve"), 0)
+            answers[verdicts[index][0].id] = verdicts[index][1]
         return answers
 
     def check_verdict_time(self, answer_id: BlockID, proposal: Proposal, verdict: str, notes: Notes) -> None:
@@ -213,6 +215,8 @@ class AttestedBlocks:
             named = commit["approvals"]
             has_notaries = proposal.rule and proposal.rule.notaries
             notes.add_codes(commit["id"], commit_unproved=not has_notaries and not commit.get("meets_rule", named))
+        if proposal.rule and len(proposal.rule.parties) > 1 and not proposal.rule.notaries:
+            named = []  # An earlier rejection voids even a named approval.
         is_closed = False
         for answer in report["answers"]:
             answer_id, verdict = parse_block_id(answer["id"]), answer["verdict"]

@@ -19,6 +19,6 @@ notary has voted. An honest majority has then cast the votes that are shown. Exp
 **Rejected.** The notaries' chains without a gap: 7 kB per second and notary at 300 members. A note that does not block: a script reads only the status and the state.
 Stamps that never go back: a clock that jumps ten years would end the notary, and a dishonest one would go back anyway.
 
-**Left.** With several parties, the proposer and one of them can together hide that party's rejection before its approval. Closing that gap takes the party's whole chain.
+A party's hidden rejection is bug [1090](1090-bundle-hides-a-rejection.md).
 
 **Test.** testvectors `TestVotes` (`omitted-*`), verifier `TestExitCodeShowsAnUnestablishedClaim`, endtoend `TestBothPartiesBookWhatTheNotariesDecide`.

@@ -291,9 +291,9 @@ func (c *erasureCheck) evaluateAllAnswers(ctx context.Context, proposal *decisio
 func (c *erasureCheck) checkOutcomeKnown(ctx context.Context, proposal *decision.Proposal, keptIn block.ID) error {
 	evaluate := func() (current *Decision, isOpen bool, err error) {
 		current, err = c.EvaluateMembers(ctx, proposal, nil)
-		// The votes of notaries can still commit a disputed decision.
+		// The votes of notaries can still commit a disputed or rejected decision.
 		return current, err == nil && (current.State == decision.Pending || current.State == decision.Approved ||
-			current.State == decision.Disputed && current.AwaitsVotes()), err
+			current.AwaitsVotes()), err
 	}
 	current, isOpen, err := evaluate()
 	if !isOpen {

@@ -26,9 +26,11 @@ type Decision struct {
 }
 
 // FindAnswer returns the answer of member that counts, or nil. An approval that the commit names precedes
-// the verdict of another branch, since a fork repudiates nothing.
+// the verdict of another branch, since a fork repudiates nothing. With notaries, so does any approval.
 func (d *Decision) FindAnswer(member block.MemberID) *Answer {
-	index := slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.IsNamed })
+	index := slices.IndexFunc(d.Answers, func(a Answer) bool {
+		return a.Block.Creator == member && (a.IsNamed || d.HasNotaries() && a.Verdict == block.VerdictApprove && a.Counts())
+	})
 	if index < 0 {
 		index = slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.Counts() })
 	}

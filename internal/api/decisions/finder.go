@@ -91,7 +91,14 @@ func (f *finder) storeSearch(key searchKey, result search) {
 	f.recent[key] = result
 }
 
-// find returns the first verdict on each branch of each of members, which are distinct, by block ID.
+// hasLastAnswer reports whether member has one of answers after which only a fork can give another.
+func hasLastAnswer(proposal *decision.Proposal, answers []foundAnswer, member block.MemberID) bool {
+	return slices.ContainsFunc(answers, func(answer foundAnswer) bool {
+		return answer.Block.Creator == member && !proposal.IsReversible(answer.Verdict)
+	})
+}
+
+// find returns the answers on each branch of each of members, which are distinct, by block ID.
 func (f *finder) find(
 	ctx context.Context,
 	proposal *decision.Proposal,
@@ -103,7 +110,7 @@ func (f *finder) find(
 	for _, member := range members {
 		cached := f.loadSearch(searchKey{proposal.ID.Hash, member})
 		headSequence := f.view.Head(member).Sequence
-		if !f.view.HasForks(member) && (len(cached.answers) > 0 || cached.headSequence == headSequence) {
+		if !f.view.HasForks(member) && (hasLastAnswer(proposal, cached.answers, member) || cached.headSequence == headSequence) {
 			answers = append(answers, cached.answers...)
 			continue
 		}
@@ -144,9 +151,8 @@ func (f *finder) continueSearches(
 		result := searches[key.GetMember()]
 		result.keys = append(result.keys, key)
 	}
-	// Without a fork, a member's further blocks all follow its first verdict.
 	isAnswered := func(member block.MemberID, result *search) bool {
-		return len(result.answers) > 0 && !f.view.HasForks(member)
+		return hasLastAnswer(proposal, result.answers, member) && !f.view.HasForks(member)
 	}
 	for page := (refindex.TagPage{End: since, HasMore: true}); page.HasMore && len(unfinished) > 0; {
 		keys := make([]refindex.Key, 0, 2*len(unfinished)+1)
@@ -195,7 +201,7 @@ func (f *finder) findStart(
 	return f.index.FindStart(origin, member, end)
 }
 
-// addSource adds the verdict of source to answers, which are sorted, unless it has none or follows another on its branch.
+// addSource adds the verdict of source to answers, which are sorted, unless it has none or is no answer.
 func (f *finder) addSource(
 	proposal *decision.Proposal,
 	answers []foundAnswer,
@@ -208,6 +214,9 @@ func (f *finder) addSource(
 	verdict, isFound := proposal.FindVerdict(stored.Header)
 	equalCount := 0
 	for _, earlier := range answers {
+		if proposal.IsReversal(earlier.Verdict, verdict) {
+			continue
+		}
 		if isLater, err := isAncestor(f.view, earlier.Block, stored.ID); isLater || err != nil {
 			return answers, err
 		}

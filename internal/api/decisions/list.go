@@ -134,7 +134,7 @@ func (s *Service) refreshRows(
 		if listed.mayLackVotes = len(pending) > 0; listed.isFinal() || len(pending) > 0 && listed.proposal != nil {
 			members := slices.DeleteFunc(s.listMembers(listed.proposal), func(member block.MemberID) bool {
 				return !pending.isOutdated(member, listed.record.Sequence) &&
-					(listed.awaits(member, barred) || listed.hasAnswer(member) && !barred.isBarred(member))
+					(listed.awaits(member, barred) || listed.hasLastAnswer(member) && !barred.isBarred(member))
 			})
 			lookups = append(lookups, newLookup(listed, members...))
 		}

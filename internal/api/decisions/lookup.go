@@ -115,10 +115,8 @@ func (f *finder) runQuery(
 				return err
 			}
 		}
-		// Without a fork, a member's further blocks all follow its first verdict.
 		q.keys = slices.DeleteFunc(q.keys, func(key refindex.Key) bool {
-			isOfMember := func(answer foundAnswer) bool { return answer.Block.Creator == key.GetMember() }
-			return page.HasMore && slices.ContainsFunc(rows[key].answers, isOfMember) && !f.view.HasForks(key.GetMember())
+			return page.HasMore && rows[key].hasLastAnswer(key.GetMember()) && !f.view.HasForks(key.GetMember())
 		})
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -43,14 +42,14 @@ func (r *row) isFinal() bool {
 	return r.isClosed && r.state != decision.Pending
 }
 
-func (r *row) hasAnswer(member block.MemberID) bool {
-	return slices.ContainsFunc(r.answers, func(a foundAnswer) bool { return a.Block.Creator == member })
+func (r *row) hasLastAnswer(member block.MemberID) bool {
+	return hasLastAnswer(r.proposal, r.answers, member)
 }
 
-// awaits reports whether a further block of member can make a change. A second verdict needs a fork, which bars it.
+// awaits reports whether a further block of member can make a change. One after its last answer needs a fork, which bars it.
 func (r *row) awaits(member block.MemberID, barred standing) bool {
 	if !barred.isBarred(member) {
-		return !r.isFinal() && !r.hasAnswer(member)
+		return !r.isFinal() && !r.hasLastAnswer(member)
 	}
 	return !r.isFinal() || member == r.proposal.ID.Creator || r.state == decision.Disputed
 }

@@ -118,7 +118,7 @@ func (s *evaluator) listVoteTargets(
 		targets = append(targets, decision.Answer{Block: r.proposal.ID})
 	}
 	outdated := slices.DeleteFunc(s.listParticipants(r.proposal), func(member block.MemberID) bool {
-		return slices.Contains(searched, member) || r.hasAnswer(member) && !s.view.HasForks(member)
+		return slices.Contains(searched, member) || r.hasLastAnswer(member) && !s.view.HasForks(member)
 	})
 	found, err := s.finder.find(ctx, r.proposal, outdated)
 	if err != nil {
@@ -146,14 +146,14 @@ func (s *evaluator) listVoteTargets(
 	return targets, nil
 }
 
-// appendAllVerdicts appends the verdicts of member on all branches. It omits those that follow the last one appended.
+// appendAllVerdicts appends the verdicts of member on all branches. It omits those that repeat the last one appended.
 func (f *finder) appendAllVerdicts(
 	ctx context.Context,
 	dst []decision.Answer,
 	proposal *decision.Proposal,
 	member block.MemberID,
 ) (_ []decision.Answer, err error) {
-	keys, last := listTagKeys(proposal, []block.MemberID{member}), block.ID{}
+	keys, last := listTagKeys(proposal, []block.MemberID{member}), decision.Answer{}
 	for page := (refindex.TagPage{End: f.findStart(proposal, member, refindex.Position{}), HasMore: true}); page.HasMore; {
 		if page, err = f.findTags(ctx, keys, page.End); err != nil {
 			return nil, err
@@ -162,13 +162,15 @@ func (f *finder) appendAllVerdicts(
 			stored, err := f.loader.load(source)
 			isLater := false
 			if err == nil {
-				isLater, err = isAncestor(f.view, last, stored.ID)
+				isLater, err = isAncestor(f.view, last.Block, stored.ID)
 			}
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return nil, err
 			}
-			if verdict, isFound := proposal.FindVerdict(stored.Header); isFound && !isLater {
-				dst, last = append(dst, decision.Answer{Block: stored.ID, Verdict: verdict}), stored.ID
+			verdict, isFound := proposal.FindVerdict(stored.Header)
+			if isFound && (!isLater || proposal.IsReversal(last.Verdict, verdict)) {
+				last = decision.Answer{Block: stored.ID, Verdict: verdict}
+				dst = append(dst, last)
 			}
 		}
 	}
@@ -184,7 +186,7 @@ func (s *evaluator) findVote(
 	isShort bool,
 ) (_ decision.Vote, hasVoted bool, _ error) {
 	var coverages []decision.Coverage
-	var coveredAnswers []block.ID
+	var coveredAnswers []decision.Answer
 	var first, cutoff block.ID
 	deadline := proposal.Rule.GetDeadlineMinute()
 	// By sequence, a verdict follows the answer that it repeats.
@@ -193,7 +195,9 @@ func (s *evaluator) findVote(
 		stamp, err := s.stamps.FindFirstCover(ctx, stamps.CoverQuery{Target: target.Block, Head: head, IsShort: isShort})
 		isRepeated := false
 		for i := 0; i < len(coveredAnswers) && stamp.ID.Sequence != 0 && !isRepeated && err == nil; i++ {
-			isRepeated, err = isAncestor(s.view, coveredAnswers[i], target.Block)
+			if !proposal.IsReversal(coveredAnswers[i].Verdict, target.Verdict) {
+				isRepeated, err = isAncestor(s.view, coveredAnswers[i].Block, target.Block)
+			}
 		}
 		if err != nil {
 			return decision.Vote{}, false, err
@@ -201,7 +205,7 @@ func (s *evaluator) findVote(
 			continue
 		}
 		if target.Verdict != 0 {
-			coveredAnswers = append(coveredAnswers, target.Block)
+			coveredAnswers = append(coveredAnswers, target)
 		}
 		coverages = append(coverages,
 			decision.Coverage{Stamp: stamp.ID, Minute: stamp.Minute, Member: target.Block.Creator, Verdict: target.Verdict})

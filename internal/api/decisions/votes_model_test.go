@@ -121,12 +121,13 @@ func (h *history) computeVote(proposal *decision.Proposal, head block.ID) decisi
 		}
 		coveredCount := len(verdicts)
 		for _, reference := range h.headers[id].ListReferences() {
-			hasAnswered := false
+			var last block.Verdict
 			for _, covered := range h.listChain(reference) {
 				if covered == proposal.ID {
 					verdicts[covered] = 0
-				} else if verdict, isFound := proposal.FindVerdict(h.headers[covered]); isFound && !hasAnswered {
-					verdicts[covered], hasAnswered = verdict, true
+				} else if verdict, isFound := proposal.FindVerdict(h.headers[covered]); isFound &&
+					(last == 0 || last == block.VerdictReject && verdict == block.VerdictApprove) {
+					verdicts[covered], last = verdict, verdict
 				}
 			}
 		}

@@ -78,6 +78,11 @@ func TestNotes(t *testing.T) {
 	reversed := newOpenScenario(9)
 	rejection, reversal := reversed.answer(1, block.VerdictReject), reversed.answer(1, block.VerdictApprove)
 
+	joint := newRuleScenario()
+	joint.answer(2, block.VerdictReject)
+	honest, hiding := joint.answer(1, block.VerdictApprove), joint.answer(2, block.VerdictApprove)
+	jointCommit := joint.answer(0, block.VerdictCommit, honest.Block, hiding.Block)
+
 	cancelled := newOpenScenario(9)
 	unusedApproval, cancellation := cancelled.answer(1, block.VerdictApprove), cancelled.answer(0, block.VerdictCancel)
 	secondClosing := cancelled.answer(0, block.VerdictCommit, unusedApproval.Block)
@@ -117,6 +122,10 @@ func TestNotes(t *testing.T) {
 		{"reversal", reversed.encodeAnswers(rejection, reversal), "no_closing 0:2, repeated_verdict 1:2"},
 		{"reversal-in-interval", encodeInterval(reversed, 1, reversal, rejection, reversed.proposal), "repeated_verdict 1:2"},
 		{"rejection-left-out", reversed.encodeAnswers(reversal), "chain_gap 1:2, no_closing 0:2"},
+		{
+			"commit-hides-rejection", joint.encodeAnswers(honest, hiding, jointCommit),
+			"chain_gap 2:2, late 0:2 1:1 2:2, metadata_unopened 0:1, payload_unopened 0:1",
+		},
 		{"cancellation", cancelled.encodeAnswers(unusedApproval, cancellation), ""},
 		{"cancellation-left-out", cancelled.encodeAnswers(unusedApproval), "no_closing 0:2"},
 		{"commit-hides-cancellation", cancelled.encodeAnswers(unusedApproval, secondClosing), "chain_gap 0:4"},

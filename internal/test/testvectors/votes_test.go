@@ -44,6 +44,7 @@ func TestVotes(t *testing.T) {
 		expected string
 	}{
 		{"committed", nil, block.VerdictCommit, timely, timely, "committed"},
+		{"reversal", nil, block.VerdictCommit, timely, timely, "committed"},
 		{"late-commit", nil, block.VerdictCommit, timely, late, "approved"},
 		{"late-approval", nil, block.VerdictCommit, late, timely, "approved"},
 		{"unstamped-approval", nil, block.VerdictCommit, none, timely, "approved"},
@@ -59,6 +60,9 @@ func TestVotes(t *testing.T) {
 		{"no-whole-minute", func(rule *decision.Rule) { rule.Deadline = recordTime }, 0, none, none, ""},
 	} {
 		s, deadline := newVoteScenario(c.edit)
+		if c.name == "reversal" {
+			s.answer(1, block.VerdictReject)
+		}
 		s.answer(1, block.VerdictApprove)
 		if c.closing != 0 {
 			s.answer(0, c.closing)
