@@ -7,11 +7,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -27,11 +25,13 @@ const (
 	termsDomain     = "lace/1/inbox-terms\x00"
 	payloadDomain   = "lace/1/inbox-payload\x00"
 
-	// addressBytes start the first tag of a proposal. The masked LabelHash follows.
+	// addressBytes start the suffix of a proposal's second tag. The masked LabelHash follows.
 	addressBytes = 8
+	// addressKeyBytes selects AES-128, which is as strong as X25519.
+	addressKeyBytes = 16
 )
 
-// Tags are those of an addressed proposal: the address with the masked LabelHash, and the digest of the metadata.
+// Tags are those of an addressed proposal: the digest of the metadata, paired with the address and the masked LabelHash.
 type Tags [2]block.Tag
 
 // Route is one direction between two members of a network.
@@ -69,19 +69,8 @@ func DerivePairKey(privateKey *ecdh.PrivateKey, publicKey block.Tag, route Route
 	key := &PairKey{route: route}
 	key.secret = computeMAC(shared, pairDomain, route.Network[:], route.Proposer[:], route.Party[:])
 	addressKey := computeMAC(key.secret[:], addressDomain)
-	key.addressCipher, err = aes.NewCipher(addressKey[:])
+	key.addressCipher, err = aes.NewCipher(addressKey[:addressKeyBytes])
 	return key, err
-}
-
-// cipherBuffers spares the test of each proposal two allocations, since the arguments of cipher.Block escape.
-var cipherBuffers = sync.Pool{New: func() any { return new([aes.BlockSize]byte) }}
-
-func (k *PairKey) computeAddress(metadataDigest *block.Tag) [addressBytes]byte {
-	buffer, _ := cipherBuffers.Get().(*[aes.BlockSize]byte)
-	defer cipherBuffers.Put(buffer)
-	copy(buffer[:], metadataDigest[:])
-	k.addressCipher.Encrypt(buffer[:], buffer[:])
-	return [addressBytes]byte(buffer[:])
 }
 
 // applyLabelMask masks the hashes of a label in place, or unmasks them.
@@ -92,7 +81,7 @@ func (k *PairKey) applyLabelMask(hashes []byte, metadataDigest *block.Tag) {
 
 // DeriveTermsSalt returns the salt that reads the verdicts on the proposal with tags. It needs no terms.
 func (k *PairKey) DeriveTermsSalt(tags *Tags, reference decision.TradeReference) block.Salt {
-	return computeMAC(k.secret[:], termsDomain, tags[1][:], reference[:])
+	return computeMAC(k.secret[:], termsDomain, tags[0][:], reference[:])
 }
 
 // deriveOpenings returns the terms and the empty payload of the proposal of trade that has tags.
@@ -107,24 +96,22 @@ func (k *PairKey) NewProposal(random io.Reader, metadata block.Metadata, trade *
 	if err != nil {
 		return nil, Tags{}, err
 	}
-	tags := Tags{1: block.Tag(record.Metadata.Digest(k.route.Proposer, block.PartMetadata))}
-	address, hashes := k.computeAddress(&tags[1]), HashLabel(&trade.TradeLabel)
-	tags[0] = block.Tag(slices.Concat(address[:], hashes.Kind[:], hashes.Reference[:]))
-	k.applyLabelMask(tags[0][addressBytes:], &tags[1])
+	digest := block.Tag(record.Metadata.Digest(k.route.Proposer, block.PartMetadata))
+	address, hashes := new(Probe).Load(&Tags{digest}).computeAddress(k), HashLabel(&trade.TradeLabel)
+	suffix := block.TagSuffix(slices.Concat(address, hashes.Kind[:], hashes.Reference[:]))
+	k.applyLabelMask(suffix[addressBytes:], &digest)
+	tags := Tags(block.NewTagPair(digest, suffix))
 	record.Terms, record.Payload = k.deriveOpenings(&tags, trade)
 	return record, tags, nil
 }
 
 // IsAddressed reports whether a block of the route's proposer with tags is a proposal under this key.
-func (k *PairKey) IsAddressed(tags *Tags) bool {
-	address := k.computeAddress(&tags[1])
-	return binary.NativeEndian.Uint64(address[:]) == binary.NativeEndian.Uint64(tags[0][:]) // in constant time
-}
+func (k *PairKey) IsAddressed(tags *Tags) bool { return new(Probe).Load(tags).IsAddressed(k) }
 
 // ReadLabel returns the hashes in the tags of an addressed proposal.
 func (k *PairKey) ReadLabel(tags *Tags) LabelHash {
-	hashes := slices.Clone(tags[0][addressBytes:])
-	k.applyLabelMask(hashes, &tags[1])
+	hashes := slices.Clone(tags[1].GetSuffix()[addressBytes:])
+	k.applyLabelMask(hashes, &tags[0])
 	return LabelHash{KindHash(hashes), ReferenceHash(hashes[len(KindHash{}):])}
 }
 
@@ -136,7 +123,7 @@ func (k *PairKey) Open(id block.ID, commitment block.Hash, tags *Tags, trade *Tr
 	}
 	terms, payload := k.deriveOpenings(tags, trade)
 	digests := block.Digests{
-		block.Hash(tags[1]), terms.Digest(id.Creator, block.PartTerms), payload.Digest(id.Creator, block.PartPayload),
+		block.Hash(tags[0]), terms.Digest(id.Creator, block.PartTerms), payload.Digest(id.Creator, block.PartPayload),
 	}
 	if digests.Commitment(id.Creator) != commitment {
 		return nil

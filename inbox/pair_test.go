@@ -122,8 +122,8 @@ func TestTagsOfOneTradeAreUniform(t *testing.T) {
 
 func BenchmarkIsAddressed(b *testing.B) {
 	proposer, party := newTestMember(1), newTestMember(2)
-	key, tags := party.derive(proposer, proposer, party), new(Tags)
+	key, probe := party.derive(proposer, proposer, party), new(Probe)
 	for b.Loop() {
-		key.IsAddressed(tags)
+		probe.IsAddressed(key)
 	}
 }

@@ -34,9 +34,9 @@ func (t *Trade) EncodeEnvelope(party block.MemberID) []byte {
 
 type (
 	// KindHash identifies a kind to those who can guess it.
-	KindHash [8]byte
+	KindHash [4]byte
 	// ReferenceHash identifies a reference to those who hold it.
-	ReferenceHash [16]byte
+	ReferenceHash [12]byte
 )
 
 // LabelHash is all that an addressee learns of a trade that it does not hold.

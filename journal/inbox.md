@@ -13,8 +13,8 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 | Who prevents a second commit | The node. The record that keeps a trade's proposal, from either side, has the trade's next idempotency key, so the own log admits one | The application: every client would repeat it. Checking the graph before and after an append: a delayed call and a dishonest counterparty defeat that. A record that claims the trade: a fourth block |
 | The calls | One `SubmitTrade` that takes the next step | Both sides always propose: five blocks. Verdicts without a call: a node would commit what the books have withdrawn |
 | Crossing proposals | The higher ID cancels; after 30 s either does | Only the higher ID: it may have lost the key |
-| The address | One AES block of the metadata's digest, 44 ns per pair of keys | HMAC: 0.73 µs for four pairs in the prototype, so 0.011 core at the peak. A counter: one lost record breaks it. A hash of the reference: it links the two proposals of a crossing |
-| The party needs the metadata's digest | A second tag, which every node indexes | Deriving the metadata: the tag would have to carry `recorded_at` |
+| The address | One AES block of the metadata's digest, 12 ns per pair of keys | HMAC: 0.73 µs for four pairs in the prototype, so 0.011 core at the peak. A counter: one lost record breaks it. A hash of the reference: it links the two proposals of a crossing |
+| The party needs the metadata's digest | A tag of its own | Deriving the metadata: the tag would have to carry `recorded_at` |
 | Guessable references | Refused | Protecting them needs a key that forgets one trade, which the standard library lacks |
 | The kind and reference in the terms | A prefix without a flag, so earlier verifiers still read the rule | A new version of the envelope |
 | The private key | The payload of an own record, so replication, backups and erasure apply | A file on each node |
@@ -38,12 +38,25 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 ## With two tags on every verdict
 
 A trade's proposal, approval and commit now all have two tags, so a peak of nothing but trades has three times the tests of an address and three times the second tags.
-That misses the limit: 0.037 core for 0.02, and 0.051 for 0.05 with a watch ([table](../docs/performance.md#inbox)). The search alone stays within both.
+That missed the limit: 0.037 core for 0.02, and 0.051 for 0.05 with a watch.
 
 - The index's sorter missed the cache at each entry. Copying 64 entries in one loop took that function from 0.012 to 0.003 core. Merging a range's references and tags
   replaced a sort of 0.002. One earlier run against three later ones shows no gain in the totals, which vary by a fifth on this shared machine.
-- The index takes 450 ns for each second tag, which is the whole limit. It cannot omit them: by the released format any tag of a block can give a verdict, so a dishonest
-  member could put one second, and nodes would differ from verifiers. That needs an activated format in which only the first of two tags counts.
+- The index took 450 ns for each second tag, which is the whole limit. I first held that only an activated format could omit them: by the released one any tag of a block can give a verdict,
+  so a dishonest member could put one second, and nodes would differ from verifiers.
+
+But the index keeps only 63 bits of a tag. So the second tag now starts with the first 8 bytes of the first, and one entry *is* that of both. No rule of lookups or verdicts changes, and
+a second tag with another prefix gets its entry as before. Proposals and verdicts still have one form. The 8 bytes came out of the hashes: the kind's has 4 instead of 8, the reference's 12
+instead of 16, and each mark 12 instead of 16. A proposer could always choose the bytes of a label, and two references with one hash only make the second trade `already_exists`.
+
+| Rejected | Why |
+|---|---|
+| No second tag on verdicts, with the mark inside the first | The verdict tag is released, and one tag beside a proposal's two shows the role |
+| A fixed prefix for tags that are not indexed | It also costs 8 bytes, and needs a rule that no verdict may have it |
+| Trying only the proposer's newest key | A rotation can overtake a call, and a bound in sequences would be a new rule for a third of the gain below |
+| Taking the tags from the ingest path | Reading the log again is 0.003 core, and a restart or a new key needs that search anyway |
+
+The search then took 0.021 core in one profile, half of it in the four tests of each address. A `Probe` that keeps the cipher's buffers, in place of a `sync.Pool`, and AES-128 cut a test from 44 to 12 ns.
 
 ## What is left
 

@@ -26,6 +26,6 @@ whose decision no record keeps. The search now only saves an import by hand, so 
 **Test.** endtoend `TestVerdictThatIsLostWithItsKeyIsNotRepeated`; simulator `TestMarksOutliveTheirRecords`; matching `TestLostApprovalHoldsATradeOnlyUntilItsCancellation`.
 `TestNoCallApprovesADuplicateAfterARestore` now makes its duplicate before the commit, since a restored proposer no longer makes one afterwards.
 
-**Cost.** 32 bytes and one index entry per verdict on a trade, and one more test of an address at each node with an inbox. The CPU figures of the inbox precede that.
+**Cost.** 32 bytes per verdict on a trade, and one more test of an address at each node with an inbox. The tag [no longer has an index entry](../inbox.md#with-two-tags-on-every-verdict).
 10,000 trades without kills took 10.7 to 13.2 s on four cores, and 11.0 to 13.0 s before (three alternating runs). With kills, on cores that other work shared, the new code was
 0 to 38% slower in six pairs, while the old one varied from 14 to 32 s.

@@ -180,7 +180,8 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 }
 
 func (s *fakeSequencer) LookUpMark(name string, done func(sequencer.MarkLookup, error)) {
-	done(sequencer.MarkLookup{Tag: sha256.Sum256([]byte(name))}, nil)
+	digest := sha256.Sum256([]byte(name))
+	done(sequencer.MarkLookup{Suffix: block.TagSuffix(digest[:])}, nil)
 }
 
 func (s *fakeSequencer) erase(id block.ID) {

@@ -36,14 +36,14 @@ func (c ownChain) lookUpMark(ctx context.Context, name string) (sequencer.MarkLo
 	}
 }
 
-// SelectTradeMark returns the second tag of the trade's next approval or commit. It fails if a restore has lost one whose
+// SelectTradeMark returns the suffix of the second tag of the trade's next approval or commit. It fails if a restore has lost one whose
 // decision none of bindings keeps.
 func (s *Service) SelectTradeMark(
 	ctx context.Context,
 	trade TradeID,
 	reference decision.TradeReference,
 	bindings []TradeBinding,
-) (mark block.Tag, _ error) {
+) (mark block.TagSuffix, _ error) {
 	var approvals []block.ID
 	for i := range bindings {
 		if bindings[i].Proposal == nil {
@@ -73,7 +73,7 @@ func (s *Service) SelectTradeMark(
 			}
 		}
 		if index == len(approvals) {
-			mark = lookup.Tag
+			mark = lookup.Suffix
 		}
 	}
 	return mark, nil
@@ -85,7 +85,8 @@ func (c *verdictCall) addTradeMark(ctx context.Context) error {
 	if !isOwnTrade || !c.isUpgradeFinalized() {
 		return nil
 	}
-	mark := block.Tag(sha256.Sum256(slices.Concat([]byte("lace/1/void-mark\x00"), c.proposal.TermsSalt[:], c.tag[:])))
+	digest := sha256.Sum256(slices.Concat([]byte("lace/1/void-mark\x00"), c.proposal.TermsSalt[:], c.tag[:]))
+	mark := block.TagSuffix(digest[:])
 	if settlesTrade(c.Verdict) {
 		bindings, err := c.ReadTradeBindings(ctx, trade, true) // selectKeys has passed a barrier.
 		if err != nil {
@@ -105,6 +106,7 @@ func (c *verdictCall) addTradeMark(ctx context.Context) error {
 			return err
 		}
 	}
-	c.Record.Tags = []block.Tag{c.tag, mark}
+	tags := block.NewTagPair(c.tag, mark)
+	c.Record.Tags = tags[:]
 	return nil
 }

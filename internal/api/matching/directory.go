@@ -56,6 +56,7 @@ type directory struct {
 	network block.Hash
 	own     []ownKey
 	members map[block.MemberID]*memberKeys
+	probe   inbox.Probe
 }
 
 // setOwnKeys discards all pair keys.
@@ -107,9 +108,9 @@ func (d *directory) getPairs(
 	return *cache
 }
 
-func selectAddressed(pairs []pair, tags *inbox.Tags) *pair {
+func selectAddressed(pairs []pair, probe *inbox.Probe) *pair {
 	for i := range pairs {
-		if pairs[i].IsAddressed(tags) {
+		if probe.IsAddressed(pairs[i].PairKey) {
 			return &pairs[i]
 		}
 	}
@@ -122,13 +123,13 @@ func (d *directory) findIncoming(proposer block.MemberID, sequence uint64, tags 
 	if member == nil || proposer == d.self {
 		return nil
 	}
-	end := len(member.keys)
+	probe, end := d.probe.Load(tags), len(member.keys)
 	if sequence <= member.keys[end-1].sequence {
 		end, _ = member.search(sequence)
 	}
 	for index := end - 1; index >= max(end-proposerKeyCount, 0); index-- {
 		key := &member.keys[index]
-		if found := selectAddressed(d.getPairs(&key.incoming, member, &key.public, proposer, d.self), tags); found != nil {
+		if found := selectAddressed(d.getPairs(&key.incoming, member, &key.public, proposer, d.self), probe); found != nil {
 			return found
 		}
 	}

@@ -40,7 +40,7 @@ type fakeChain struct {
 	keys    map[string]uint64
 	lost    []block.ID
 	// lostByMark has the lost blocks by their last tag.
-	lostByMark map[block.Tag][]block.ID
+	lostByMark map[block.TagSuffix][]block.ID
 }
 
 func (c *fakeChain) Status() sequencer.Status { return sequencer.Status{Role: sequencer.RoleFollower} }
@@ -56,7 +56,7 @@ func (c *fakeChain) loseLastRecord() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last := c.chain.Head()
-	mark := c.records[last.Sequence-1].Tags[1]
+	mark := *c.records[last.Sequence-1].Tags[1].GetSuffix()
 	c.lostByMark[mark] = append(c.lostByMark[mark], last)
 	c.records[last.Sequence-1], c.lost = sequencer.Content{ID: last, State: sequencer.ContentLost}, []block.ID{last}
 	maps.DeleteFunc(c.keys, func(_ string, sequence uint64) bool { return sequence == last.Sequence })
@@ -130,8 +130,9 @@ func (c callbackChain) ListRecords(filter sequencer.RecordFilter, done func(sequ
 func (c callbackChain) LookUpMark(name string, done func(sequencer.MarkLookup, error)) {
 	c.chain.mutex.Lock()
 	defer c.chain.mutex.Unlock()
-	mark := sha256.Sum256([]byte(name))
-	done(sequencer.MarkLookup{Tag: mark, Lost: c.chain.lostByMark[mark]}, nil)
+	digest := sha256.Sum256([]byte(name))
+	mark := block.TagSuffix(digest[:])
+	done(sequencer.MarkLookup{Suffix: mark, Lost: c.chain.lostByMark[mark]}, nil)
 }
 
 type fakeReplica struct{ roster atomic.Pointer[roster.Roster] }
@@ -170,7 +171,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	slices.SortFunc(members, func(a, b *testnetwork.Member) int { return a.ID.Compare(b.ID) })
 	self, logger := members[0].ID, slog.New(slog.DiscardHandler)
 	f.own = &fakeChain{chain: members[0].NewChain(), keys: map[string]uint64{}}
-	f.own.lostByMark = map[block.Tag][]block.ID{}
+	f.own.lostByMark = map[block.TagSuffix][]block.ID{}
 	for _, member := range members[1:] {
 		f.peers = append(f.peers, &peer{Chain: member.NewChain(), id: member.ID})
 	}

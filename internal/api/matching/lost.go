@@ -89,8 +89,9 @@ func (s *Service) searchOwnRange(ctx context.Context, search *lostSearch, pairs 
 	if err != nil {
 		return err
 	}
+	var probe inbox.Probe
 	for sequence, tags := range stored.RecordTagPairs() {
-		if key := selectAddressed(pairs, (*inbox.Tags)(&tags)); key != nil && sequence >= search.nextSequence {
+		if key := selectAddressed(pairs, probe.Load((*inbox.Tags)(&tags))); key != nil && sequence >= search.nextSequence {
 			entry := newEntry(hashed, sequence, key)
 			search.candidates[entry.Label] = append(search.candidates[entry.Label], candidate{entry, key})
 		}

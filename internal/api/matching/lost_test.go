@@ -104,9 +104,10 @@ func TestLostApprovalHoldsATradeOnlyUntilItsCancellation(t *testing.T) {
 		proposer.answer(proposal, block.VerdictCancel)
 		f.receiveAll()
 	}
-	var marks []block.Tag
+	var marks []block.TagSuffix
 	for _, record := range f.own.records {
-		if marks = append(marks, record.Tags[1]); slices.Contains(marks[:len(marks)-1], record.Tags[1]) {
+		mark := *record.Tags[1].GetSuffix()
+		if marks = append(marks, mark); slices.Contains(marks[:len(marks)-1], mark) {
 			t.Errorf("block %s repeats a mark, which links the approvals", record.ID)
 		}
 	}

@@ -28,7 +28,7 @@ func (s *Service) Open(
 		if entry.tags = inbox.Tags(header.Tags); header.Creator == counterparty {
 			key = s.findPair(entry)
 		} else if header.Creator == s.options.Self {
-			key = selectAddressed(s.listOutgoing(counterparty, maxPublishedKeys), &entry.tags)
+			key = selectAddressed(s.listOutgoing(counterparty, maxPublishedKeys), new(inbox.Probe).Load(&entry.tags))
 		}
 	}
 	if key != nil {

@@ -252,7 +252,8 @@ func TestApprovalThatFollowsAnUnpublishedOneHasAnotherMark(t *testing.T) {
 	signed := proposer.SignRange(first.Block.Sequence+1, second.Block.Sequence)
 	f.check(testgraph.Store(f.store, [][]*block.HashedRange{{signed}}, time.Now()))
 	f.expectStep(proposer, trade, TradeApproved, second.Block)
-	if approvals := f.own.records[len(f.own.records)-2:]; approvals[0].Tags[1] == approvals[1].Tags[1] {
+	approvals := f.own.records[len(f.own.records)-2:]
+	if *approvals[0].Tags[1].GetSuffix() == *approvals[1].Tags[1].GetSuffix() {
 		t.Errorf("both approvals have the mark %s", approvals[0].Tags[1])
 	}
 }

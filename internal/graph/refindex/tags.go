@@ -30,7 +30,10 @@ func AppendReferenceAndTagKeys(dst []BlockKey, stored *block.Range) []BlockKey {
 	dst = AppendReferenceKeys(dst, stored)
 	referenceEnd := len(dst)
 	for sequence, tag := range stored.Tags() {
-		dst = append(dst, BlockKey{sequence, GetTagKey(stored.Creator, tag)})
+		// The tags of block.NewTagPair have one key.
+		if next := (BlockKey{sequence, GetTagKey(stored.Creator, tag)}); len(dst) == start || dst[len(dst)-1] != next {
+			dst = append(dst, next)
+		}
 	}
 	end := len(dst)
 	if start == referenceEnd || referenceEnd == end {

@@ -7,9 +7,9 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// Mark is half of the second tag of a block with a record and two tags. The key table has the marks of the blocks whose
-// records a restore has lost, so it finds them without any secret.
-type Mark [len(block.Tag{}) / 2]byte
+// Mark is half of the second tag's suffix in a block with a record and two tags. The key table has the marks of the blocks
+// whose records a restore has lost, so it finds them without any secret.
+type Mark [len(block.TagSuffix{}) / 2]byte
 
 // getMarkKey returns the key of the lost block that follows index earlier ones with mark.
 func getMarkKey(mark Mark, index int) KeyDigest {
@@ -22,7 +22,8 @@ func (c *Chain) indexMarks(header *block.Header) error {
 	if header.Empty || len(header.Tags) != 2 {
 		return nil
 	}
-	for _, mark := range []Mark{Mark(header.Tags[1][:]), Mark(header.Tags[1][len(Mark{}):])} {
+	suffix := header.Tags[1].GetSuffix()
+	for _, mark := range []Mark{Mark(suffix[:]), Mark(suffix[len(Mark{}):])} {
 		sequences, err := c.findMarked(mark)
 		if err != nil {
 			return err

@@ -11,8 +11,8 @@ import (
 
 // MarkLookup is the result of LookUpMark.
 type MarkLookup struct {
-	// Tag gives a record the name if it is the second of its two tags. Only this member can recognize it.
-	Tag block.Tag
+	// Suffix gives a record the name if it ends the second of its two tags. Only this member can recognize it.
+	Suffix block.TagSuffix
 	// Lost has the blocks with the name whose records a restore has lost.
 	Lost []block.ID
 }
@@ -23,7 +23,7 @@ func computeMark(secret *block.Salt, name string) ownchain.Mark {
 	return ownchain.Mark(mac.Sum(nil))
 }
 
-// LookUpMark finds a name that, unlike an idempotency key, outlives the loss of its record. Its tag has one mark under
+// LookUpMark finds a name that, unlike an idempotency key, outlives the loss of its record. Its suffix has one mark under
 // the signing key, which a rotation retires, and one under the salt of the first record, which an early backup lacks. The
 // caller must have passed a barrier.
 func (s *Sequencer) LookUpMark(name string, done func(MarkLookup, error)) {
@@ -65,7 +65,7 @@ func (s *Sequencer) readMarks(name string, keySecret *block.Salt) (result MarkLo
 	}
 	for i, secret := range []*block.Salt{keySecret, firstSalt} {
 		mark := computeMark(secret, name)
-		copy(result.Tag[i*len(mark):], mark[:])
+		copy(result.Suffix[i*len(mark):], mark[:])
 		lost, err := s.chain.ListLostWithMark(mark)
 		if err != nil {
 			return result, err

@@ -94,6 +94,10 @@ func TestOutsiderLearnsNeitherTheAddresseeNorWhetherAGuessIsRight(t *testing.T) 
 		if references := header.ListReferences(); len(references) > 0 {
 			t.Errorf("block %s references %v", header.ID(), references)
 		}
+		// A proposal and its verdicts have one form.
+		if tags := header.Tags; len(tags) != 2 || block.NewTagPair(tags[0], *tags[1].GetSuffix()) != [2]block.Tag(tags) {
+			t.Errorf("block %s has the tags %v, expected a pair", header.ID(), tags)
+		}
 	}
 
 	var disclosure block.Disclosure
@@ -112,7 +116,7 @@ func TestOutsiderLearnsNeitherTheAddresseeNorWhetherAGuessIsRight(t *testing.T) 
 		t.Errorf("the outsider's traffic and data have %v", found)
 	}
 	if found := outsider.findTraces(
-		map[string][]byte{"tag": proposal.Tags[0][:]},
+		map[string][]byte{"tag": proposal.Tags[1][:]},
 	); filepath.Base(
 		found["tag"],
 	) != captureName {

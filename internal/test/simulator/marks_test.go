@@ -15,7 +15,7 @@ func (n *Node) lookUpMark(name string) (lookup sequencer.MarkLookup) {
 		s.check(n, err)
 		lookup = result
 	})
-	s.Clock.RunUntil(time.Second, func() bool { return lookup.Tag != block.Tag{} })
+	s.Clock.RunUntil(time.Second, func() bool { return lookup.Suffix != block.TagSuffix{} })
 	return lookup
 }
 
@@ -33,7 +33,8 @@ func TestMarksOutliveTheirRecords(t *testing.T) {
 		var expected []block.ID
 		for index := range 20 {
 			record := o.NewRecord(0)
-			record.Request.Tags = []block.Tag{{byte(index)}, o.Nodes[0].lookUpMark("name").Tag}
+			tags := block.NewTagPair(block.Tag{byte(index)}, o.Nodes[0].lookUpMark("name").Suffix)
+			record.Request.Tags = tags[:]
 			o.Append(record)
 			s.WaitForAcknowledgment(record)
 			expected = append(expected, record.ID)
