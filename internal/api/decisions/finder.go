@@ -110,7 +110,8 @@ func (f *finder) find(
 	for _, member := range members {
 		cached := f.loadSearch(searchKey{proposal.ID.Hash, member})
 		headSequence := f.view.Head(member).Sequence
-		if !f.view.HasForks(member) && (hasLastAnswer(proposal, cached.answers, member) || cached.headSequence == headSequence) {
+		if !f.view.HasForks(member) &&
+			(hasLastAnswer(proposal, cached.answers, member) || cached.headSequence == headSequence) {
 			answers = append(answers, cached.answers...)
 			continue
 		}

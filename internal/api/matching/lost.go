@@ -109,7 +109,10 @@ func (p *planner) openLost(ctx context.Context, lost *candidate) *block.Disclosu
 		return disclosure
 	}
 	next := min(block.GetMinute(time.Now())+maxNotaryLead, block.GetMinute(tried.Deadline))
-	remainingCount := min(int(2*p.options.RotationInterval/time.Minute)+maxNotaryLead+1, maxDeadlineBytes/(len(tried.Terms)+1))
+	remainingCount := min(
+		int(2*p.options.RotationInterval/time.Minute)+maxNotaryLead+1,
+		maxDeadlineBytes/(len(tried.Terms)+1),
+	)
 	for ; disclosure == nil && remainingCount > 0 && next > 0 && ctx.Err() == nil; remainingCount, next = remainingCount-1, next-1 {
 		yield.ToPoller()
 		tried.Deadline = next.GetStart()
