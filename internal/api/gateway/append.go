@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2/connectproto"
@@ -44,62 +43,28 @@ func (s service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStre
 			cancel(err)
 		}
 	}
-	var batches sync.WaitGroup
-	var orderedDone <-chan struct{}
+	var calls sync.WaitGroup
+	ordered := make(chan *batchPart, maxQueuedParts)
+	calls.Go(func() { s.appendInOrder(ctx, ordered) })
 	for {
 		request, err := stream.Receive()
 		if err == nil {
 			err = lacev1.CheckBatch(len(request.GetRecords()), int(request.GetIndependentCount()))
 		}
 		if err != nil {
-			batches.Wait() // The status OK states that each batch has its answer.
+			close(ordered)
+			calls.Wait() // The status OK states that each batch has its answer.
 			if errors.Is(err, io.EOF) {
 				return context.Cause(ctx)
 			}
 			return err
 		}
-		memory, parts := admission.GetCall(ctx).TakeRequest(), s.startBatch(ctx, request, &orderedDone, send)
-		batches.Go(func() {
-			parts.Wait()
-			memory.Encoding.Release()
-			memory.Elements.Release()
-		})
-	}
-}
-
-// startBatch calls send once for the ordered records, and once for each independent one. The former wait for orderedDone
-// and replace it, because the client may repeat an earlier batch, which a pipelined one would overtake.
-func (s service) startBatch(
-	ctx context.Context, request *lacev1.StreamAppendRequest, orderedDone *<-chan struct{},
-	send func(*lacev1.StreamAppendResponse),
-) *sync.WaitGroup {
-	parts, records := new(sync.WaitGroup), request.GetRecords()
-	startPart := func(firstIndex, count int, wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
-		parts.Go(func() {
-			response, err := wait(ctx)
-			results := response.GetResults()
-			if err != nil {
-				results = slices.Repeat([]*lacev1.AppendResult{{Error: describeItemError(err)}}, count)
+		for _, part := range splitBatch(request, admission.GetCall(ctx).TakeRequest(), send) {
+			if part.isOrdered {
+				ordered <- part
+			} else {
+				calls.Go(func() { s.appendParts(ctx, part) })
 			}
-			send(&lacev1.StreamAppendResponse{BatchId: request.GetBatchId(), FirstIndex: uint32(firstIndex), Results: results})
-		})
+		}
 	}
-	orderedCount := len(records) - int(request.GetIndependentCount())
-	if orderedCount > 0 || len(records) == 0 {
-		previousDone, done := *orderedDone, make(chan struct{})
-		*orderedDone = done
-		startPart(0, orderedCount, func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
-			defer close(done)
-			if previousDone != nil {
-				<-previousDone // The end of ctx ends that call too.
-			}
-			return s.BatchAppend(ctx, &lacev1.BatchAppendRequest{Records: records[:orderedCount]})
-		})
-	}
-	for index := orderedCount; index < len(records); index++ {
-		startPart(index, 1, func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
-			return s.BatchAppend(ctx, &lacev1.BatchAppendRequest{Records: records[index : index+1]})
-		})
-	}
-	return parts
 }
