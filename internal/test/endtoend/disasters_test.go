@@ -18,8 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/objectstore"
@@ -35,11 +33,16 @@ import (
 
 var measuresDisasters = flag.Bool("disasters", false, "measure the continuous backup for docs/performance.md")
 
-// startWithRemoteBackup starts two organizations. The first has a bucket with versions, 100 ms away, at bucketURL.
-func startWithRemoteBackup(t *testing.T) (o, peer *organization, bucketURL string) {
+const smallWindowMiB = 64
+
+func skipUnlessDisasters(t *testing.T) {
 	if !*measuresDisasters {
 		t.Skip("it takes minutes, and its result depends on the machine; -disasters runs it")
 	}
+}
+
+// startWithRemoteBackup starts organizations. The first has a bucket with versions, 100 ms away, at bucketURL.
+func startWithRemoteBackup(t *testing.T, localMiB uint32, organizations ...*organization) (bucketURL string) {
 	bucketURL = tests3.Start(t)
 	headsURL := tests3.AddBucket(t, bucketURL, "heads")
 	tests3.EnableVersions(t, bucketURL)
@@ -49,9 +52,8 @@ func startWithRemoteBackup(t *testing.T) (o, peer *organization, bucketURL strin
 	link.Forward.GetConditions = func() proxy.Conditions { return proxy.Conditions{Delay: 50 * time.Millisecond} }
 	link.Backward.GetConditions = link.Forward.GetConditions
 	delay := strings.NewReplacer(link.Target, relay.AddLink(link)).Replace
-	organizations := createOrganizations(t, 2)
 	organizations[0].setArchive(config.Archive{
-		URL: delay(bucketURL), HeadsURL: delay(headsURL), KeyFile: generateArchiveKey(t), LocalMiB: 64,
+		URL: delay(bucketURL), HeadsURL: delay(headsURL), KeyFile: generateArchiveKey(t), LocalMiB: localMiB,
 		AccessKeyFile: writeTemporaryFile(t, "access-key", tests3.Credentials.AccessKey),
 		SecretKeyFile: writeTemporaryFile(t, "secret-key", tests3.Credentials.SecretKey),
 	})
@@ -63,7 +65,7 @@ func startWithRemoteBackup(t *testing.T) (o, peer *organization, bucketURL strin
 	}
 	startAll(organizations...)
 	organizations[0].waitForBackup()
-	return organizations[0], organizations[1], bucketURL
+	return bucketURL
 }
 
 // steadyRecord is an acknowledged append of appendSteadily.
@@ -101,24 +103,6 @@ func (o *organization) appendSteadily(ctx context.Context) (records []*steadyRec
 	}
 	calls.Wait()
 	return records
-}
-
-// timeRestore restores the three stopped nodes at once, as on three machines, and returns the time until an append.
-func (o *organization) timeRestore() time.Duration {
-	for _, described := range o.Nodes {
-		requireNoError(o.t, os.RemoveAll(described.DataDirectory))
-	}
-	start := time.Now()
-	var restores sync.WaitGroup
-	for _, described := range o.Nodes {
-		restores.Go(func() { runLace(o.t, "restore", "--from-archive", "--config", described.Config) })
-	}
-	restores.Wait()
-	o.t.Logf("the commands take %.1f s", time.Since(start).Seconds())
-	startAll(o)
-	o.appendRecord()
-	o.t.Logf("all nodes are ready, and have appended, after %.1f s", time.Since(start).Seconds())
-	return time.Since(start)
 }
 
 func (o *organization) locateBackup() logbackup.Location {
@@ -160,7 +144,9 @@ func countOpened(
 }
 
 func TestDisasterTakesOnlyTheLastSeconds(t *testing.T) {
-	o, peer, bucketURL := startWithRemoteBackup(t)
+	skipUnlessDisasters(t)
+	organizations := createOrganizations(t, 2)
+	o, peer, bucketURL := organizations[0], organizations[1], startWithRemoteBackup(t, smallWindowMiB, organizations...)
 	location := o.locateBackup()
 	ctx, cancel := context.WithCancel(t.Context())
 	var records []*steadyRecord
@@ -179,7 +165,7 @@ func TestDisasterTakesOnlyTheLastSeconds(t *testing.T) {
 	cancel()
 	load.Wait()
 	o.killNodes(0, 1, 2)
-	o.timeRestore()
+	o.timeRestore(nil)
 
 	lostCount, lostTime, erasureTimes := 0, time.Duration(0), []time.Duration(nil)
 	for _, record := range records {
@@ -244,43 +230,13 @@ func TestDisasterTakesOnlyTheLastSeconds(t *testing.T) {
 	}
 }
 
-func TestDisasterWithTwoMillionRecordsEndsWithinAMinute(t *testing.T) {
-	const recordCount, batchSize = 2_000_000, 1000
-	o, peer, _ := startWithRemoteBackup(t)
-	var batches errgroup.Group
-	batches.SetLimit(4)
-	for range recordCount / batchSize {
-		batches.Go(func() error {
-			request := &lacev1.BatchAppendRequest{}
-			for range batchSize {
-				request.Records = append(request.Records, &lacev1.AppendRequest{Payload: make([]byte, 100)})
-			}
-			response, err := o.api.BatchAppend(t.Context(), request)
-			for _, result := range response.GetResults() {
-				if result.GetError() != nil {
-					return fmt.Errorf("an append fails: %v", result.GetError())
-				}
-			}
-			return err
-		})
-	}
-	requireNoError(t, batches.Wait())
-	last := o.appendRecord().String()
-	peer.waitForBlock(t, last)
-	for range 3 {
-		o.waitForBackup()
-		o.killNodes(0, 1, 2)
-		if o.timeRestore() > time.Minute {
-			t.Error("expected at most a minute")
-		}
-		o.checkContent(map[string]string{last: "record"})
-	}
-}
-
 // The profile attributes the backup's goroutines, and those of the store's connections, to it.
 func TestDisasterProtectionTakesLittleCPUTime(t *testing.T) {
 	const profileSeconds = 30
-	o, _, _ := startWithRemoteBackup(t)
+	skipUnlessDisasters(t)
+	organizations := createOrganizations(t, 2)
+	o := organizations[0]
+	startWithRemoteBackup(t, smallWindowMiB, organizations...)
 	ctx, cancel := context.WithCancel(t.Context())
 	var load sync.WaitGroup
 	load.Go(func() { o.appendSteadily(ctx) })
