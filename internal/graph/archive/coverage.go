@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"iter"
 	"math/big"
 
 	"github.com/salvora/blocklace/block"
@@ -32,24 +33,61 @@ func (r Reader) ComputeCoverage(first, last uint32) (*Coverage, error) {
 	if c.end, err = r.LoadState(last); err != nil {
 		return nil, err
 	}
-	for serial := first; serial <= last; serial++ {
-		manifest, err := r.LoadManifest(serial)
+	for entry, err := range r.scanEntries(first, last) {
 		if err != nil {
 			return nil, err
 		}
-		for rest := manifest.Stripes; len(rest) > 0; {
-			stripes := CutStripes(rest, SelectAll)
-			entries, err := r.ReadStripes(manifest, stripes, SelectAll)
-			if err != nil {
-				return nil, err
-			}
-			for i := range entries {
-				c.addEntry(&entries[i])
-			}
-			rest = rest[len(stripes):]
-		}
+		c.addEntry(entry)
 	}
 	return c, nil
+}
+
+// scanEntries yields the entries of the segments from first to last, or an error.
+func (r Reader) scanEntries(first, last uint32) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		for serial := first; serial <= last; serial++ {
+			manifest, err := r.LoadManifest(serial)
+			for start := 0; err == nil && start < len(manifest.Stripes); {
+				stripes := CutStripes(manifest.Stripes[start:], SelectAll)
+				var entries []Entry
+				entries, err = r.ReadStripes(manifest, stripes, SelectAll)
+				for i := range entries {
+					if !yield(&entries[i], nil) {
+						return
+					}
+				}
+				start += len(stripes)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// IsWitnessed reports whether another creator points to the main-branch block id or to a descendant, within
+// segmentCount segments after the one that holds it. It reports false for a creator that has forked.
+func (r Reader) IsWitnessed(id block.ID, segmentCount uint32) (bool, error) {
+	end, err := r.LoadState(r.SegmentCount)
+	if err != nil || len(end.FindChain(id.Creator).Branches) > 1 {
+		return false, err
+	}
+	first, err := r.FindMainSerial(id.Creator, id.Sequence)
+	if err != nil {
+		return false, err
+	}
+	for entry, err := range r.scanEntries(first, min(first+segmentCount, r.SegmentCount)) {
+		if err != nil {
+			return false, err
+		}
+		for _, pointer := range entry.Pointers() {
+			if entry.Creator != id.Creator && pointer.ID.Creator == id.Creator && pointer.ID.Sequence >= id.Sequence {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // findChain omits a creator that has no block before the segments, or has forked by their end.

@@ -1,10 +1,13 @@
 package maintenance
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -39,8 +42,36 @@ type skipper struct {
 
 // countFetchedSegments returns how many segments the node fetches even so. Most pointers go to recent blocks, which
 // would each take a request. The sibling has those segments locally.
-func (s *skipper) countFetchedSegments() uint32 {
-	return uint32(max(min(s.WindowBytes/3, maxFetchedBytes)/s.Store.GetSegmentBytes(), minFetchedSegmentCount))
+func countFetchedSegments(store *blockstore.Store, windowBytes int64) uint32 {
+	return uint32(max(min(windowBytes/3, maxFetchedBytes)/store.GetSegmentBytes(), minFetchedSegmentCount))
+}
+
+// RequestRestoredSkip prepares the next Open of an empty store to skip to the archive of a restored log, since no
+// sibling has a graph then. Like a restore from a file, it takes no block of owner that no other member points to: an
+// earlier restore may have signed that sequence again. It waits for the object store.
+func RequestRestoredSkip(
+	store *blockstore.Store, reader archive.Reader, owner block.MemberID, windowBytes int64,
+) (isRequested bool, _ error) {
+	fetchedCount := countFetchedSegments(store, windowBytes)
+	if reader.SegmentCount <= fetchedCount {
+		return false, nil
+	}
+	target := blockstore.SkipTarget{Checkpoint: reader.Checkpoint, Serial: reader.SegmentCount - fetchedCount}
+	skip, err := store.StartSkip(target, fetchedCount, true)
+	if skip == nil {
+		return false, err
+	}
+	state, err := reader.LoadState(target.Serial)
+	if err != nil {
+		return false, err
+	}
+	if own := state.FindChain(owner); own != nil {
+		head := own.Branches[archive.MainBranch].Head
+		if isWitnessed, err := reader.IsWitnessed(head, fetchedCount); !isWitnessed {
+			return false, cmp.Or(err, fmt.Errorf("no archived block of another member points to own block %s", head))
+		}
+	}
+	return skip.Advance()
 }
 
 func (s *skipper) runHeartbeat() {
@@ -72,7 +103,7 @@ func (s *skipper) handleAnswer(answer *wire.ArchiveAnswer) error {
 }
 
 func (s *skipper) advance() {
-	switch fetchedCount := s.countFetchedSegments(); {
+	switch fetchedCount := countFetchedSegments(s.Store, s.WindowBytes); {
 	case s.jobs.isBusy:
 	case len(s.queries) > 0 && s.committed.SegmentCount > fetchedCount:
 		s.answerQueries(blockstore.SkipTarget{Checkpoint: s.committed, Serial: s.committed.SegmentCount - fetchedCount})

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/archive"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/maintenance"
 	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/stagetrace"
@@ -113,27 +114,17 @@ func Open(options Options) (*Core, error) {
 		logger.Error("the data directory was not of the siblings' cluster, so the node recovers as an empty one",
 			"has_discarded_data", marks.HasDiscardedData())
 	}
-	// This comes next, so that no component touches the files of a later release. Other errors recur below.
-	finalized, err := ownchain.ReadFinalized(ownchain.Options{
+	chain := ownchain.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Member: options.Self.Member,
-	})
+	}
+	// This comes next, so that no component touches the files of a later release. Other errors recur below.
+	finalized, err := ownchain.ReadFinalized(chain)
 	if errors.Is(err, raftlog.ErrLaterFormat) {
 		return c, err
 	}
 	c.Finalized.Raise(finalized)
-	c.Store, err = blockstore.Open(blockstore.Options{
-		FS:               options.FS,
-		Directory:        filepath.Join(options.Directory, datadir.Graph),
-		NetworkID:        options.Roster.NetworkID(),
-		SegmentBytes:     options.SegmentBytes,
-		Archive:          options.Archive,
-		WindowBytes:      options.WindowBytes,
-		ArchiveDirectory: options.ArchiveDirectory,
-		RunArchiveLookup: options.RunArchiveLookup,
-		Logger:           logger.With("component", "store"),
-	})
-	if err != nil {
+	if c.Store, err = openStore(&options, chain, marks.IsRestored(), logger.With("component", "store")); err != nil {
 		return c, fmt.Errorf("open block store: %w", err)
 	}
 	if c.Replica, err = c.openReplica(options, logger.With("component", "replica")); err != nil {
@@ -158,6 +149,44 @@ func Open(options Options) (*Core, error) {
 	}
 	options.ReplicaLoop.Post(c.votes.scheduleVotes)
 	return c, nil
+}
+
+// openStore continues an empty graph from the archive after a restore, so that its time does not grow with the history.
+func openStore(
+	options *Options, chain ownchain.Options, isRestored bool, logger *slog.Logger,
+) (*blockstore.Store, error) {
+	storeOptions := blockstore.Options{
+		FS:               options.FS,
+		Directory:        filepath.Join(options.Directory, datadir.Graph),
+		NetworkID:        options.Roster.NetworkID(),
+		SegmentBytes:     options.SegmentBytes,
+		Archive:          options.Archive,
+		WindowBytes:      options.WindowBytes,
+		ArchiveDirectory: options.ArchiveDirectory,
+		RunArchiveLookup: options.RunArchiveLookup,
+		Logger:           logger,
+	}
+	store, err := blockstore.Open(storeOptions)
+	if err != nil || !isRestored || options.Archive == nil || len(store.Committed().MainHeads()) > 0 {
+		return store, err
+	}
+	encoding, readErr := ownchain.ReadArchiveCheckpoint(chain)
+	checkpoint, decodeErr := archive.DecodeCheckpoint(encoding)
+	isRequested := false
+	if err = errors.Join(readErr, decodeErr); err == nil {
+		reader := options.Archive.NewReader(checkpoint)
+		isRequested, err = maintenance.RequestRestoredSkip(store, reader, options.Self.Member, options.WindowBytes)
+	}
+	if err != nil {
+		logger.Warn("the restored graph cannot skip to the archive, and fetches its blocks", "error", err)
+	}
+	if !isRequested {
+		return store, nil
+	}
+	if err := store.Close(); err != nil {
+		return nil, err
+	}
+	return blockstore.Open(storeOptions)
 }
 
 // openReplica sets the peers before it returns, because a sequencer that

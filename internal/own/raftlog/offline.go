@@ -42,6 +42,25 @@ func (l *Log) VisitFrames(index uint64, offset, endOffset int64, visit func(Fram
 	return scanner.err
 }
 
+// VisitStoredEntries visits the entries of a closed log, committed or not, up to the first that is torn or corrupt. It
+// changes no file.
+func VisitStoredEntries(fs vfs.FS, directory string, identity Identity, visit func(command, content []byte)) error {
+	log, open := &Log{identity: identity}, slotfile.OpenOrEmpty(fs)
+	_, err := log.openState(open, directory)
+	if err == nil {
+		err = log.openAtCheckpoint(open, open, directory, 0)
+	}
+	if err == nil {
+		scanner := newScanner(log.file, 0, 0, log.fileBytes, log.state.protectedOffset)
+		for scanner.scanFrame() {
+			command, content, _ := SplitData(getFrameData(scanner.frame)) // The scanner has split it once.
+			visit(command, content)
+		}
+		err = scanner.err
+	}
+	return errors.Join(err, log.Close())
+}
+
 // EncodeBackupState returns the state file of a copy of the log up to endOffset. It is safe for concurrent use.
 func (l *Log) EncodeBackupState(endOffset int64) []byte {
 	initial := state{generation: 1, protectedOffset: endOffset, finalized: l.durableFinalized.Get()}
