@@ -12,7 +12,6 @@ holders of a reference, the recorded traces, and restores beside a stopped or la
 | simulator `TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences` | No charge for references to a flood | Half a base for all honest members together, and still none for tips | A reference [is sponsored](allowances.md) by design. 14 of 16 seeds charge something, at most 0.24 of a base |
 | replica `TestSiblingsTakeABacklogWhileItStillArrives` | A backlog of 10 s | 25 s | Three fetches overlap only if the first lasts. `TestBacklogEntersThroughAFollowerThatServesBothSiblings` keeps the 10 s |
 | The simulator's restores | Also when only a replaced machine held the last blocks | The same, but only if two nodes of an honest peer hold all that has left the member | That skips 28 of 140 restores in 400 seeds. Accepting one node added none; `TestRestoreWaitsForTheOnlyNodeWithItsLastBlock` has that case |
-| The simulator's wait for clients | 10 s | Up to 16 s more for an organization with over 32 keys under the small quota | The manual lets keys stop appends until the refill ([423](bugs/423-rotations-spend-simulated-quota.md)) |
 | Reads at one node in the end-to-end and node tests | The first answer | Repeated after `unavailable` only, and the profiles fail over after 3 s, not 500 ms | A stall of a second rightly gives `unavailable` ([550](bugs/550-client-tests-fail-over-in-a-stall.md)). They no longer show that a ready node serves at once |
 | node `TestNodeStartsAfterAnotherProgramHasTakenTheReserve` | Ready on the full disk | Ready or waiting for space, and ready once there is some | An election adds an entry that a full node cannot store. It still fails without the start reserve |
 | lacebench `TestSimulatedMembersCreateAndRelay` | A valid run | The simulated members may be behind their schedule | That timed the machine. Its limits and checks are unchanged |

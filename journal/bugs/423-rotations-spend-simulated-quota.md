@@ -1,19 +1,14 @@
-# 423: a simulated run expected appends beyond the quota (a defect of the test)
+# 423: signing keys used up a small quota, and appends waited for its refill
 
-- **Found by** a model that ran 2,000 new simulator seeds.
-- **How it showed.** In seed 3531862, one organization's appends were refused for over 10 s after the faults had ended.
-- **Cause.** The injector rotated its signing key about 90 times in 9 s, under a quota of 2 MiB. Each key costs quota, so the
-  organization refused appends, as documented, and the run's check allowed no time for the refill. The run also showed [bug
-  460](460-rotations-exceed-quota.md) of the product.
-- **Fix.** An organization with over 32 keys under that quota gets the time in which the documented rate refills their excess, at
-  most 16 s. Every other keeps its 10 s. The injector is unchanged.
-- **Test.** The seed, and simulator `TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill`, which requires appends to
-  resume within 1 s of the refill.
-- **Failed attempts.** The fix of bug 460 alone does not pass the seed, since keys may rightly use the account up to 7/8.
-- **Cost.** None.
-- **Again in seed 3002840** (at 009f6e02). It rotates 54 times in 5 s, and appends resume 11.7 s after the faults, within the refill time of 15.3 s. The check
-  of a lasting node failure, unlike the final one, allows no such time. It is unchanged, so such seeds still fail, about one in 10,000.
-  `rotations_delay_appends.py` in `testdata/known-issues` is expected to fail.
-- **And in seed 9000793.** Its organization is unconfirmed until after the faults, and then uses 1.5 MB of its 1 MiB limit within half a second, which is the price of 46 keys. The final check
-  allows 0.9 s for the refill, by the keys that existed when the faults ended, and misses by about 0.3 s. That the rest were queued rotations is inferred from those sizes.
-- **And in seeds 9105083 and 9108278,** which fail like 3002840, with 1.9 and 1.6 MB used. So the rate is nearer 3 in 10,000.
+- **Found by** a model that ran 2,000 new simulator seeds. About 3 in 10,000 failed.
+- **How it showed.** One organization's appends were refused for over 10 s after the faults had ended.
+- **First cause,** in seeds 3531862 and 3002840. The injector rotated the signing key 54 to 90 times within seconds, under a quota of 2 MiB. Rotations could fill the account to 7/8, while appends end at 1/2.
+  The first seed also showed [bug 460](460-rotations-exceed-quota.md).
+- **Second cause,** in seeds 9000793, 9105083 and 9108278, which rotate no key. The leader added the credential of block 1 to every entry that it proposed before that block was applied. Behind a slow disk,
+  appends that had waited for the first start made dozens of such blocks, each at the price of a key: 1.5 to 1.9 MB in all. With the default quota that is 1 MiB each.
+- **Fix.** From a quarter of the base, a rotation waits until twice the last key's price has refilled, or a minute at most. Keys then take at most half of the refill, and a leaked key can still be replaced while appends are refused.
+  The entry of block 1 now holds later ones back until it is applied, as a rotation does.
+- **Tests.** Simulator `TestKeyRotationsWaitForTheQuotaAndDelayNoAppend` and `TestOnlyTheFirstBlockCarriesTheFirstKey`. The final check of every seed no longer allows time for a refill.
+- **Failed attempts.** This was first taken for a defect of the test, which got up to 16 s more for an organization with over 32 keys. The last three seeds were then blamed on queued rotations, from the sizes alone;
+  their logs have none, and pacing rotations changed nothing in them.
+- **Cost.** One commit's delay for the appends that arrive with the very first.

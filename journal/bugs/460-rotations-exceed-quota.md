@@ -6,6 +6,6 @@
 - **Cause.** Appends and erasures were checked against the own account, but a rotation was not.
 - **Fix.** A rotation takes its key's price from the same reserve as an erasure, and is `resource_exhausted` beyond it. So it
   still works while appends are refused.
-- **Test.** simulator `TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill`.
+- **Test.** simulator `TestKeyRotationsWaitForTheQuotaAndDelayNoAppend`.
 - **Failed attempts.** None.
 - **Cost.** After erasures have used that reserve, a rotation waits for the refill of three keys: 12 s with the default quota.

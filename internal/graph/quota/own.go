@@ -18,8 +18,11 @@ const (
 	// maxRecordShare and maxErasureShare of the base bound the account together with the blocks that the three nodes
 	// have accepted and it has not yet paid for.
 	maxRecordShare, maxErasureShare = 3.0 / 4, 7.0 / 8
-	// ownWarningShare of the base is logged.
-	ownWarningShare = 1.0 / 4
+	// ownWarningShare of the base is logged. From there on, signing keys take at most keyRefillShare of the refill, so
+	// that rotations alone never end appends.
+	ownWarningShare, keyRefillShare = 1.0 / 4, 1.0 / 2
+	// maxKeyInterval lets an organization with a tiny rate replace a leaked key even so.
+	maxKeyInterval = time.Minute
 	// ownRefillShare of the rate leaves room for clocks and range boundaries that differ at other nodes.
 	ownRefillShare = 3.0 / 4
 	// ownBranchShare of the allowance ends tips to barred heads. The rest is the reserve for branches that are main
@@ -46,6 +49,8 @@ type ownState struct {
 	// siblingSharedSequence is the last own block that a sibling has seen at a peer.
 	siblingSharedSequence uint64
 	refilledAt            time.Time
+	// keyStoredAt is when this node last stored an own block with a signing key.
+	keyStoredAt time.Time
 	// reportedBytes has the peers' reports after a restore, and minUsedBytes their result.
 	reportedBytes map[block.MemberID]float64
 	minUsedBytes  float64
@@ -65,6 +70,8 @@ type Room struct {
 	RecordBytes, ErasureBytes int64
 	// KeyBytes is the price of a signing key, which a rotation takes from ErasureBytes.
 	KeyBytes int64
+	// KeyDelay is how long the next rotation must wait after the last one.
+	KeyDelay time.Duration
 }
 
 // GetOwnRoom returns the node's room. It is safe for concurrent use.
@@ -90,6 +97,9 @@ func (l *Ledger) RecordPublication(sequence uint64) { l.own.publishedSequence = 
 
 // chargeOwnRange skips a range that arrives from a neighbor, or that is published again: a leader has charged it.
 func (l *Ledger) chargeOwnRange(own *memberState, signed *block.HashedRange) {
+	if len(signed.Credentials) > 0 {
+		l.own.keyStoredAt = l.own.refilledAt
+	}
 	if signed.Last() > l.own.chargedSequence && signed.Last() <= l.own.publishedSequence {
 		l.own.chargedSequence = signed.Last()
 		own.account.usedBytes += own.computeCost(signed)
@@ -121,6 +131,15 @@ func (l *Ledger) getOwnRefillShare(now time.Time) float64 {
 	return ownRefillShare
 }
 
+func (l *Ledger) computeKeyDelay(own *memberState) time.Duration {
+	if own.account.usedBytes < ownWarningShare*own.account.capacity {
+		return 0
+	}
+	seconds := own.computeKeyCost(1) / (keyRefillShare * ownRefillShare * own.account.bytesPerSecond)
+	interval := time.Duration(min(seconds, maxKeyInterval.Seconds()) * float64(time.Second))
+	return max(interval-l.own.refilledAt.Sub(l.own.keyStoredAt).Abs(), 0)
+}
+
 func (l *Ledger) updateOwnUsage() {
 	own := l.members[l.options.Self]
 	if own == nil {
@@ -129,7 +148,9 @@ func (l *Ledger) updateOwnUsage() {
 	getRoom := func(maxShare float64) int64 {
 		return int64(max(maxShare*own.account.capacity-own.account.usedBytes, 0) / network.NodeCount)
 	}
-	l.own.room.Store(&Room{getRoom(maxRecordShare), getRoom(maxErasureShare), int64(own.computeKeyCost(1))})
+	l.own.room.Store(&Room{
+		getRoom(maxRecordShare), getRoom(maxErasureShare), int64(own.computeKeyCost(1)), l.computeKeyDelay(own),
+	})
 	share, limitBytes := own.account.usedBytes/own.account.capacity, int64(ownLimitShare*own.account.capacity)
 	if share >= ownWarningShare && !l.own.hasWarned {
 		l.options.Logger.Warn("the organization approaches its storage quota; appends are refused at the limit",

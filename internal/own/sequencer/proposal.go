@@ -48,7 +48,7 @@ type proposer struct {
 	lastSerials    map[uint64]uint64
 	// queuedBytes is the sum of the sizes in both.
 	queuedBytes int64
-	// rotationIndex is the entry of the last rotation that the leader has proposed in its term.
+	// rotationIndex is the entry of the last rotation, or of block 1, that the leader has proposed in its term.
 	rotationIndex uint64
 }
 
@@ -277,6 +277,9 @@ func (p *proposer) proposeEntry() (hasMore bool, _ error) {
 	}
 	if i := slices.IndexFunc(batch, func(next *ownchain.Proposal) bool { return !needsNoSignature(next) }); i >= 0 {
 		batch[i] = p.completeProposal(batch[i])
+		if p.chain.Head().Sequence == 0 { // Each further entry before block 1 is applied would get its credential too.
+			p.rotationIndex = lastIndex + 1
+		}
 	}
 	entry.Data = ownchain.EncodeEntry(batch...)
 	if isProposed, err := p.node.Propose(entry); !isProposed || err != nil {

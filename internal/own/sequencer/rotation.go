@@ -80,6 +80,9 @@ func (k *keyRotator) propose(request *rotation) {
 	if room := k.graph.GetQuotaRoom(); room.KeyBytes > room.ErasureBytes {
 		request.operation.fail(fmt.Errorf("%w: a signing key takes %d bytes of it, and one request may now take %d; "+
 			"wait for its refill", ErrQuotaExhausted, room.KeyBytes, room.ErasureBytes))
+	} else if room.KeyDelay > 0 {
+		request.operation.fail(fmt.Errorf("%w: further signing keys could end the appends; repeat the rotation in %.1f s",
+			ErrQuotaExhausted, room.KeyDelay.Seconds()))
 	} else if k.reservations.reserve(request.operation, room.KeyBytes, room.ErasureBytes) {
 		item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Credential: &request.credential}}
 		k.proposer.proposeItems(request.operation, [][]byte{item.Encode()}, request.done)

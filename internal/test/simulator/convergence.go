@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,26 +34,16 @@ func (s *Simulation) findUnreadyNode() error {
 	return nil
 }
 
-// WaitForClients requires every client operation to succeed within SyncTimeout, plus the computeKeyRefillTime of its
-// own organization.
+// WaitForClients requires every client operation to succeed within SyncTimeout.
 func (s *Simulation) WaitForClients() {
-	start, organizations := s.Clock.Elapsed(), slices.Clone(s.ListHonest())
-	for len(organizations) > 0 {
-		next := slices.MinFunc(organizations, func(first, second *Organization) int {
-			return cmp.Compare(first.computeKeyRefillTime(), second.computeKeyRefillTime())
-		})
-		refillTime := next.computeKeyRefillTime()
-		isDue := func(o *Organization) bool { return o.computeKeyRefillTime() <= refillTime }
-		s.WaitUntil(start+SyncTimeout+refillTime-s.Clock.Elapsed(), "the end of all client operations", func() error {
-			for _, organization := range organizations {
-				if count := organization.pendingOperationCount; count > 0 && isDue(organization) {
-					return fmt.Errorf("%v has %d pending operations", organization, count)
-				}
+	s.WaitUntil(SyncTimeout, "the end of all client operations", func() error {
+		for _, organization := range s.ListHonest() {
+			if count := organization.pendingOperationCount; count > 0 {
+				return fmt.Errorf("%v has %d pending operations", organization, count)
 			}
-			return nil
-		})
-		organizations = slices.DeleteFunc(organizations, isDue)
-	}
+		}
+		return nil
+	})
 }
 
 // WaitForAcknowledgment requires records to be acknowledged within SyncTimeout.

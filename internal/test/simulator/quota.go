@@ -17,17 +17,6 @@ import (
 // smallQuota lets a flood of a second exhaust a member, and still covers every honest load of a seed.
 var smallQuota = roster.Quota{BaseBytes: 2 << 20, BytesPerSecond: 64 << 10}
 
-// computeKeyRefillTime returns for how long the organization's signing keys alone can stop its appends, by the manual's
-// figures and not by its own account. It is 0 for up to 32 keys.
-func (o *Organization) computeKeyRefillTime() time.Duration {
-	const keyShare, limitShare, maxShare, refillShare = 1.0 / 64, 1.0 / 2, 7.0 / 8, 3.0 / 4
-	if o.simulation.config.Settings.Quota != smallQuota {
-		return 0
-	}
-	excessBytes := max(min(keyShare*float64(len(o.keys)), maxShare)-limitShare, 0) * float64(smallQuota.BaseBytes)
-	return time.Duration(excessBytes / (refillShare * float64(smallQuota.BytesPerSecond)) * float64(time.Second))
-}
-
 // flood makes a dishonest organization send several times its quota. From then on it signs nothing else.
 func (i *injector) flood(*Node) func() {
 	const maxFloodCount = 2

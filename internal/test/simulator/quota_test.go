@@ -415,7 +415,7 @@ func TestBulkErasureWaitsForTheQuotaAndThenContinues(t *testing.T) {
 	}
 }
 
-func TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill(t *testing.T) {
+func TestKeyRotationsWaitForTheQuotaAndDelayNoAppend(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(smallQuota)})
 	o := s.Organizations[0]
@@ -424,18 +424,32 @@ func TestKeyRotationsWaitForTheQuotaAndAppendsResumeWithItsRefill(t *testing.T) 
 		o.RotateKey()
 		s.Clock.RunFor(50 * time.Millisecond)
 	}
-	s.WaitUntil(SyncTimeout, "the last rotation", func() error {
-		if o.isRotating {
-			return errors.New("it is pending")
-		}
-		return nil
-	})
+	if !s.Clock.RunUntil(time.Second, o.AppendMany(1)[0].IsAcknowledged) {
+		t.Fatalf("an append waits for over 1 s after %d keys", len(o.keys))
+	}
+	s.WaitForClients()
 	s.expectOwnBlocksUndeferred(t, o)
-	excessBytes := float64(o.FindLeader().getUsage(o).UsedBytes) - float64(smallQuota.BaseBytes)/2
-	refillTime := time.Duration(excessBytes / (0.75 * float64(smallQuota.BytesPerSecond)) * float64(time.Second))
-	record := o.AppendMany(1)[0]
-	if s.Clock.RunUntil(refillTime-time.Second, record.IsAcknowledged) || refillTime < 2*time.Second ||
-		!s.Clock.RunUntil(2*time.Second, record.IsAcknowledged) {
-		t.Errorf("appends do not resume within 1 s of the refill, which takes %v", refillTime)
+	// A quarter of the base pays for 16 keys, and half of the refill for one per 1.3 s.
+	if expected := 16 + 5; len(o.keys) < expected {
+		t.Errorf("the organization has had %d keys, expected at least %d", len(o.keys), expected)
+	}
+}
+
+// Each credential costs a 64th of the small quota.
+func TestOnlyTheFirstBlockCarriesTheFirstKey(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(smallQuota)})
+	o := s.Organizations[0]
+	for _, node := range o.Nodes {
+		node.SetSyncDuration(200 * time.Millisecond)
+	}
+	for range 60 {
+		o.AppendMany(1)
+		s.Clock.RunFor(5 * time.Millisecond)
+	}
+	s.WaitForClients()
+	s.WaitForSync()
+	if used, limit := o.FindLeader().getUsage(o).UsedBytes, 2*smallQuota.BaseBytes/64; used >= limit {
+		t.Errorf("60 records take %d bytes of the quota, expected less than the %d of two keys", used, limit)
 	}
 }

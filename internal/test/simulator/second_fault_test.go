@@ -87,18 +87,3 @@ func TestTwoNodesAppendIfAPartnerDiesJustAsTheThirdReturns(t *testing.T) {
 	partner.Kill()
 	o.appendAndWait(1)
 }
-
-// The keys cost more than half of the quota, so appends wait for about 12 s of its refill.
-func TestAppendsResumeInTimeAfterManyKeyRotations(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
-	s := startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(smallQuota)})
-	o := s.Organizations[0]
-	o.appendAndWait(1)
-	for range 100 {
-		o.RotateKey()
-		s.Clock.RunFor(50 * time.Millisecond)
-	}
-	o.appendAndWait(1)
-}
