@@ -61,8 +61,8 @@ type need struct {
 
 // Resolver takes one pack apart. It is not safe for concurrent use.
 type Resolver struct {
-	options Options
-	packed  []*entry
+	options         Options
+	packed, fetched []*entry
 	// packedIndex has the first indexedCount of packed.
 	packedIndex, fetchedIndex *pack.HashIndex[*entry]
 	indexedCount              int
@@ -99,8 +99,17 @@ func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(ind
 
 func (r *Resolver) dropFetched() {
 	r.fetchedIndex, r.fetchedBytes, r.omittedBlocks = pack.NewHashIndex[*entry](), 0, map[block.ID]*entry{}
+	r.fetched = nil
 	for _, packed := range r.packed {
 		packed.absentSequence = 0
+	}
+}
+
+// Rewind discards what the searches have concluded about the store, and keeps the ranges. It must follow a failed
+// Advance, or a Step.Batch that was not stored, before the next Advance.
+func (r *Resolver) Rewind() {
+	for _, kept := range slices.Concat(r.packed, r.fetched) {
+		*kept = entry{HashedRange: kept.HashedRange, isSigned: kept.isSigned, exemptSequence: kept.exemptSequence}
 	}
 }
 
@@ -230,7 +239,7 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 		if !r.packedIndex.Overlaps(signed) && !r.fetchedIndex.Overlaps(signed) {
 			added := &entry{HashedRange: signed.SampleHashes()}
 			r.fetchedIndex.Add(added.HashedRange, added)
-			r.fetchedBytes += signed.EncodedSize()
+			r.fetched, r.fetchedBytes = append(r.fetched, added), r.fetchedBytes+signed.EncodedSize()
 		}
 	}
 	if !slices.ContainsFunc(r.requested, func(next need) bool { return r.find(next.id) != nil }) {

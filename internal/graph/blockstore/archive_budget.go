@@ -40,6 +40,11 @@ func (v View) NeedsArchive(id block.ID) bool {
 	return !isFetched && id.Sequence < v.Head(id.Creator).Sequence
 }
 
+// IsUnread reports whether id is below the floor, and Contains may wait for the object store.
+func (v View) IsUnread(id block.ID) bool {
+	return v.IsBelowFloor(id.Creator, id.Sequence) && v.NeedsArchive(id)
+}
+
 // isArchived reports whether the record of the main-branch block at id's sequence may be in the archive.
 func (v locator) isArchived(id block.ID) bool {
 	if archived := v.store.loadLastArchivedDirectory(); archived != nil {

@@ -89,12 +89,19 @@ func (f *Fetcher) requestExemptions(source *Source, candidates []ancestry.Candid
 func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 	current, plan := source.fetch, f.options.Quotas.NewPlan()
 	step, err := current.resolution.resolver.Advance(plan)
+	var group []*block.HashedRange
+	if len(step.Batch) > 0 {
+		group, err = f.closeBatch(step.Batch)
+	}
 	switch {
+	case current.awaitArchive(err, now):
+		current.resolution.resolver.Rewind()
+		return true
 	case err != nil:
 		return f.checkPackError(source, err)
 	case len(step.Batch) > 0:
 		current.isUseful, current.progressAt = true, now
-		return f.checkPackError(source, f.commitBatch(source, step.Batch, plan))
+		return len(group) == 0 || f.checkPackError(source, f.commitBatch(source, group, plan))
 	case step.IsIncomplete:
 		return true
 	case len(step.Candidates) > 0:
@@ -130,11 +137,18 @@ func (f *Fetcher) listLimits(source *Source) []wire.Limit {
 	for _, creator := range source.refusedCreators {
 		limits = append(limits, wire.Limit{Creator: creator})
 	}
+	for _, limit := range f.options.ArchiveWaits.ListLimits() {
+		if index := slices.IndexFunc(limits, func(other wire.Limit) bool { return other.Creator == limit.Creator }); index >= 0 {
+			limits[index].Sequence = min(limits[index].Sequence, limit.Sequence)
+		} else if limit.Creator != f.options.Self.Member {
+			limits = append(limits, limit)
+		}
+	}
 	return limits
 }
 
-// commitBatch puts ranges through all the checks of a pack, and stores them.
-func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *quota.Plan) error {
+// closeBatch puts ranges through all the checks of a pack.
+func (f *Fetcher) closeBatch(batch []*block.HashedRange) ([]*block.HashedRange, error) {
 	var data []byte
 	for _, signed := range batch {
 		data = signed.AppendEncoding(data)
@@ -142,14 +156,18 @@ func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *
 	view := f.getLoopView()
 	verified, err := pack.Verify(data, f.options.Host.Roster(), f.options.Verifier, view)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	group, err := verified.Close(view)
-	if err != nil || len(group) == 0 {
-		return err
-	}
+	return verified.Close(view)
+}
+
+// commitBatch stores the result of closeBatch.
+func (f *Fetcher) commitBatch(source *Source, group []*block.HashedRange, plan *quota.Plan) error {
 	plan.Commit()
-	refund := time.Duration(len(data))*refundPerStoredByte + time.Duration(len(group))*refundPerStoredRange
+	var refund time.Duration
+	for _, signed := range group {
+		refund += time.Duration(signed.EncodedSize())*refundPerStoredByte + refundPerStoredRange
+	}
 	f.budget.Charge(source.link.Peer().Member, -refund)
 	return f.options.Host.CommitPack(source.link.Peer(), group, nil)
 }

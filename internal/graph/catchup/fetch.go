@@ -81,6 +81,9 @@ type fetch struct {
 	isCommitPosted  bool
 	isUseful        bool
 	hasEnded        bool
+	// missedAt is when a commit last lacked an archived block, and archiveLimits are those of the request.
+	missedAt      time.Time
+	archiveLimits []wire.Limit
 }
 
 func (f *Fetcher) startFetch(source *Source, now time.Time) {
@@ -118,7 +121,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		}
 	} else {
 		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
-		request.Limits = f.listLimits(source)
+		request.Limits, current.archiveLimits = f.listLimits(source), f.options.ArchiveWaits.ListLimits()
 	}
 	wire.SendBulk(source.link, f.listWithTail(current, request)...)
 	// Each pack has a signature of every creator, so the small ones that the first credit implies would take a slow
@@ -212,7 +215,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		current.packs[index].seenAt = now
 	}
 	if len(current.packs) > 0 && now.Sub(current.packs[0].seenAt) >= minBusyDuration &&
-		current.resolution == nil && !isOverdrawn {
+		current.resolution == nil && !isOverdrawn && current.missedAt.Before(current.packs[0].seenAt) {
 		current.queuedAt = now
 	}
 	// Each job has one pack waiting. More would only pile up in decoded form.
@@ -220,7 +223,8 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && current.hasWork() && !isOverdrawn && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+	if !current.isCommitPosted && current.hasWork(now) && !isOverdrawn &&
+		f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false
@@ -245,7 +249,10 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 }
 
 // hasWork reports whether commitNext can proceed.
-func (c *fetch) hasWork() bool {
+func (c *fetch) hasWork(now time.Time) bool {
+	if c.isAwaitingArchive(now) {
+		return false
+	}
 	if c.resolution != nil {
 		return !c.resolution.isAwaitingReply
 	}
@@ -273,23 +280,26 @@ func (f *Fetcher) commitNext(source *Source, now time.Time) {
 func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	current := source.fetch
 	received := current.packs[0]
-	current.packs[0], current.packs = nil, current.packs[1:]
-	current.startedCount--
 	if received.err != nil {
 		return f.checkPackError(source, received.err)
 	}
+	group, err := f.closePack(source, received)
+	if err != nil && !errors.Is(err, pack.ErrInvalid) && f.deferWaitingRanges(source, received, now) {
+		group, err = f.closePack(source, received)
+	}
+	if current.awaitArchive(err, now) {
+		return true
+	}
+	current.packs[0], current.packs = nil, current.packs[1:]
+	current.startedCount--
 	f.options.Host.RecordPack(received.verified.Ranges())
-	// A node stores whatever a sibling holds, because clients move between them with their cursors.
-	group, err := received.verified.CloseIfAdmitted(f.getLoopView(), func(group []*block.HashedRange) bool {
-		return source.neighbor.IsSibling() || f.fitsOneBatch(group) && f.options.Quotas.NewPlan().Add(group, nil)
-	})
-	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) {
+	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) && !f.hasOutdatedLimit(current) {
 		f.startResolution(source, received)
 		return true
 	}
 	if err == nil && len(group) > 0 {
 		var relayable []byte
-		if slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
+		if !received.isDivided && slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
 			relayable = received.data
 		}
 		for _, signed := range group {
@@ -310,11 +320,8 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	if current.isRepeating = len(group) == 0; !current.isRepeating {
 		credit += max(f.computeWindow(source, computePackCredit(len(received.data)), now)-current.window, -credit)
 		current.window += credit - received.credit
-		current.isUseful, current.progressAt = true, now
 		current.storedPackCount++
-		if source == f.tailed {
-			f.tailedAt = now
-		}
+		f.recordProgress(source, now)
 	} else if !current.isTailing && f.isOtherSourceDelivering(source) {
 		return false // a concurrent fetch is ahead of this one
 	}
@@ -322,6 +329,19 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		wire.Send(source.link, f.listWithTail(current, f.addCredit(source, credit))...)
 	}
 	return true
+}
+
+func (f *Fetcher) closePack(source *Source, received *receivedPack) ([]*block.HashedRange, error) {
+	// A node stores whatever a sibling holds, because clients move between them with their cursors.
+	return received.verified.CloseIfAdmitted(f.getLoopView(), func(group []*block.HashedRange) bool {
+		return source.neighbor.IsSibling() || f.fitsOneBatch(group) && f.options.Quotas.NewPlan().Add(group, nil)
+	})
+}
+
+func (f *Fetcher) recordProgress(source *Source, now time.Time) {
+	if source.fetch.isUseful, source.fetch.progressAt = true, now; source == f.tailed {
+		f.tailedAt = now
+	}
 }
 
 // fitsOneBatch reports whether a pack may be stored as one group. A resolution divides the others.

@@ -75,12 +75,13 @@ type Host interface {
 
 // FetcherOptions configures a Fetcher.
 type FetcherOptions struct {
-	Loop     eventloop.Loop
-	Store    *blockstore.Store
-	Verifier block.Verifier
-	Host     Host
-	Table    *routing.Table
-	Quotas   *quota.Ledger
+	Loop         eventloop.Loop
+	Store        *blockstore.Store
+	Verifier     block.Verifier
+	Host         Host
+	Table        *routing.Table
+	Quotas       *quota.Ledger
+	ArchiveWaits ArchiveWaits
 	// FindExemptBlocks calls done later, on the loop, with whether a quorum of peers holds each candidate.
 	FindExemptBlocks func(candidates []ancestry.Candidate, done func(areExempt []bool))
 	Self             network.Peer

@@ -123,6 +123,7 @@ func (f *Fetcher) startInterval(source *Source, previous *interval, now time.Tim
 	source.fetch = &fetch{
 		id: request.FetchID, isOutsideBacklog: true, digest: source.State.BarredDigest, progressAt: now,
 		window: windowBytesPerJob, credit: windowBytesPerJob, interval: &interval{start: request.Held},
+		archiveLimits: f.options.ArchiveWaits.ListLimits(),
 	}
 	f.pipeline = append(f.pipeline, source)
 	f.options.Logger.Debug("fetching a later interval", "peer", source.link.Peer())

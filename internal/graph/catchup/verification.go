@@ -17,6 +17,8 @@ type receivedPack struct {
 	isDone   bool      // verified or err is set
 	verified *pack.Pack
 	err      error
+	// defersReads leaves the archived targets to the gate. isDivided means that verified has lost ranges to it.
+	defersReads, isDivided bool
 }
 
 // verificationQueue hands one fetch's packs to its jobs. A job takes its next
@@ -61,7 +63,7 @@ func (q *verificationQueue) discardPacks() {
 // startVerification verifies a pack off the loop, and then advances its fetch.
 func (f *Fetcher) startVerification(source *Source, received *receivedPack) {
 	current, loop := source.fetch, f.options.Loop
-	received.members = f.options.Host.Roster()
+	received.members, received.defersReads = f.options.Host.Roster(), f.defersReads(current)
 	if !current.unverified.push(received, f.options.JobLimit) {
 		return
 	}
@@ -71,8 +73,11 @@ func (f *Fetcher) startVerification(source *Source, received *receivedPack) {
 			if next == nil {
 				return
 			}
-			view := f.options.Store.Committed()
-			next.verified, next.err = pack.Verify(next.data, next.members, f.options.Verifier, view)
+			verify := pack.Verify
+			if next.defersReads {
+				verify = pack.VerifyWithoutArchive
+			}
+			next.verified, next.err = verify(next.data, next.members, f.options.Verifier, f.options.Store.Committed())
 			loop.Post(func() {
 				next.isDone = true
 				if source.fetch == current {

@@ -42,6 +42,7 @@ var ErrDeferred = errors.New("the group cannot be stored yet")
 // Each creator's entries are in order. See IsDrainIncomplete.
 func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	g.drainCount, g.drainedBytes = g.drainCount+1, 0
+	clear(g.isUnread)
 	g.listTargets()
 	for _, pending := range g.order {
 		for len(pending.entries) > 0 && !g.IsDrainIncomplete() && pending.getGroup().blockedDrain != g.drainCount {
@@ -144,6 +145,7 @@ func (g *Gate) isStored(dependent *Entry, target, lastMissing block.ID) bool {
 	}
 	isHeld, err := g.view.WithArchiveBudget().Contains(target)
 	if err != nil && g.view.IsBelowFloor(target.Creator, target.Sequence) {
+		g.isUnread[target] = true
 		g.prefetchTargets(dependent)
 	}
 	return isHeld && err == nil

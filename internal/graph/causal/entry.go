@@ -20,12 +20,18 @@ type Entry struct {
 	// Cost is what the creator's account pays when the range commits.
 	Cost int64
 
+	renewedAt  time.Time
 	ownsBodies bool // Range has its own copies of Bodies and Hashes
 	// targets lists the pointers that are not known to be in the store, once areTargetsListed is set. The first
 	// groupedTargetCount of them point into the entry's group.
 	targets            []block.ID
 	areTargetsListed   bool
 	groupedTargetCount int
+}
+
+// IsBefore reports whether the entry arrived, and was last renewed, before deadline.
+func (e *Entry) IsBefore(deadline time.Time) bool {
+	return e.ArrivedAt.Before(deadline) && e.renewedAt.Before(deadline)
 }
 
 func (e *Entry) countBytes() int {

@@ -69,6 +69,8 @@ type Gate struct {
 	// unlisted has the entries whose areTargetsListed is not set.
 	unlisted   []*Entry
 	freeQueues freelist.List[queue]
+	// isUnread has the archived blocks that the last Drain could not read.
+	isUnread map[block.ID]bool
 }
 
 // NewGate returns an empty gate in front of the committed view of a store.
@@ -77,6 +79,7 @@ func NewGate(view blockstore.View, maxGroupBytes int) *Gate {
 		view:          view,
 		maxGroupBytes: maxGroupBytes,
 		queues:        map[block.MemberID]*queue{},
+		isUnread:      map[block.ID]bool{},
 	}
 }
 
@@ -296,7 +299,7 @@ func (g *Gate) detachFromFrames() {
 	}
 }
 
-// HasEntryBefore reports whether a pending entry arrived before deadline.
+// HasEntryBefore reports whether a pending entry IsBefore deadline.
 func (g *Gate) HasEntryBefore(deadline time.Time) bool {
-	return slices.ContainsFunc(g.order, func(pending *queue) bool { return pending.entries[0].ArrivedAt.Before(deadline) })
+	return slices.ContainsFunc(g.order, func(pending *queue) bool { return pending.entries[0].IsBefore(deadline) })
 }

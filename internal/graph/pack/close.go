@@ -38,8 +38,10 @@ func (p *Pack) CloseIfAdmitted(
 		return nil, err
 	}
 	p.unresolved = view.RemoveRecentBlocks(p.unresolved)
-	for _, id := range p.unresolved {
+	for ; len(p.unresolved) > 0; p.unresolved = p.unresolved[1:] {
+		id := p.unresolved[0]
 		if isHeld, err := view.Contains(id); err != nil {
+			p.startLoads(view)
 			return nil, fmt.Errorf("read pointer target %s: %w", id, err)
 		} else if !isHeld {
 			return nil, fmt.Errorf("%w: pointer target %s", ErrNotClosed, id)

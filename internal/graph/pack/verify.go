@@ -23,6 +23,7 @@ type Pack struct {
 	verifier   block.Verifier
 	ranges     []packedRange
 	blockCount int
+	index      blockIndex
 	// unresolved lists the pointer targets that were neither in the pack nor in
 	// the store during Verify.
 	unresolved []block.ID
@@ -73,13 +74,26 @@ func (r *packedRange) getKeyAt(sequence uint64) signingKey {
 // may run before earlier packs are committed, and concurrently with them. The
 // result aliases data. Errors wrap ErrInvalid or ErrNotClosed.
 func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view blockstore.View) (*Pack, error) {
+	return verify(data, members, verifier, view, false)
+}
+
+// VerifyWithoutArchive is Verify, but leaves the pointers to unread archived blocks to Close or RemoveWaitingRanges.
+func VerifyWithoutArchive(
+	data []byte, members *roster.Roster, verifier block.Verifier, view blockstore.View,
+) (*Pack, error) {
+	return verify(data, members, verifier, view, true)
+}
+
+func verify(
+	data []byte, members *roster.Roster, verifier block.Verifier, view blockstore.View, defersReads bool,
+) (*Pack, error) {
 	if limit := members.Settings().MaxGroupBytes; len(data) == 0 || len(data) > limit {
 		return nil, fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrInvalid, len(data), limit)
 	}
-	p, index := &Pack{verifier: verifier}, blockIndex{}
+	p := &Pack{verifier: verifier, index: blockIndex{}}
 	d, _ := decoderPool.Get().(*decoder)
 	defer d.release()
-	err := p.decode(d, data, members, index)
+	err := p.decode(d, data, members)
 	if errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
 		return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
 	} else if err != nil {
@@ -104,11 +118,15 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	// of many pointers, and finding an old block reads and hashes its range.
 	isSeen := map[block.ID]bool{}
 	targets := slices.DeleteFunc(view.RemoveRecentBlocks(d.targets), func(id block.ID) bool {
-		isResolved := index.find(&id) != noRange || isSeen[id]
-		if !isResolved {
-			isSeen[id] = true
+		if p.index.find(&id) != noRange || isSeen[id] {
+			return true
 		}
-		return isResolved
+		isSeen[id] = true
+		isDeferred := defersReads && view.IsUnread(id)
+		if isDeferred {
+			p.unresolved = append(p.unresolved, id)
+		}
+		return isDeferred
 	})
 	for batch := range slices.Chunk(targets, blockstore.MaxPrefetchCount) {
 		_ = view.PrefetchHashes(batch)
@@ -122,7 +140,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 }
 
 // decode fills in the ranges and the index.
-func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster, index blockIndex) error {
+func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster) error {
 	if err := d.decodePack(data, members.Settings().MaxGroupBytes); err != nil {
 		return err
 	}
@@ -133,7 +151,7 @@ func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster, index blo
 			err = members.VerifyCredentials(hashed.Credentials)
 		}
 		if err == nil {
-			p.ranges[i].parentIndex, err = index.add(hashed, i)
+			p.ranges[i].parentIndex, err = p.index.add(hashed, i)
 		}
 		if err != nil {
 			return fmt.Errorf("range %d: %w", i, err)

@@ -261,7 +261,7 @@ func (in *ingester) listBlockedCreators() (creators []int) {
 // needsSponsor reports that no subscription delivers a block, because its creator is barred or has no quota left.
 func (in *ingester) needsSponsor(id block.ID) bool {
 	creator, isKnown := in.table.FindCreator(id.Creator)
-	return isKnown && (id.Sequence > in.table.Limit(creator) || !in.quotas.MayAdmitLive(id.Creator) ||
+	return isKnown && (id.Sequence > in.table.GetQuotaLimit(creator) || !in.quotas.MayAdmitLive(id.Creator) ||
 		in.registry.State().IsBarred(id.Creator))
 }
 
@@ -353,11 +353,11 @@ func (in *ingester) reviewPending(now time.Time) { in.readmitPending(in.gate.Tak
 func (in *ingester) readmitPending(entries []*causal.Entry, now time.Time) {
 	for _, entry := range entries {
 		creator, _ := in.table.FindCreator(entry.Range.Creator)
-		if now.Sub(entry.ArrivedAt) > pendingTimeout {
+		if entry.IsBefore(now.Add(-pendingTimeout)) {
 			in.getInflow(creator).hasExpired = true
 			continue
 		}
-		if entry.Range.First > in.table.Limit(creator) {
+		if entry.Range.First > in.table.GetQuotaLimit(creator) {
 			continue
 		}
 		switch relation, sequence, err := in.gate.Classify(entry.Range); {

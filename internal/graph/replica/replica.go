@@ -93,11 +93,12 @@ type Replica struct {
 	tips        *tipSelector
 	oldPointers *quota.OldPointerPacer
 
-	peers     peerSet
-	ticker    ticker
-	pacing    pacing
-	tailer    tailer
-	heldLinks heldLinks
+	peers        peerSet
+	ticker       ticker
+	pacing       pacing
+	tailer       tailer
+	heldLinks    heldLinks
+	archiveWaits archiveWaits
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry   *membership.Registry

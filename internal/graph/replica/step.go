@@ -57,6 +57,7 @@ func (r *Replica) runHeartbeat() {
 
 func (r *Replica) runMaintenance(now time.Time) {
 	r.nextMaintenance, r.hasChanged = now.Add(advertiseInterval), false
+	r.archiveWaits.update(now)
 	if r.gate.HasEntryBefore(now.Add(-pendingTimeout)) {
 		r.ingester.reviewPending(now)
 	}
@@ -67,14 +68,11 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.openUnblockedLinks()
 	isLagging := r.quorum.IsLagging(now)
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
-	// A pack would make every creator's blocks wait for the old pointers of these.
-	archiveBacklogs := r.gate.ListArchiveBacklogs()
-	r.table.SetArchiveBacklogs(archiveBacklogs)
 	fetches := r.fetcher.DescribeFetches()
 	r.table.Backlog.SetFetches(fetches)
 	r.table.OwnDelay.Set(r.pacing.getRouteDelay(), isLagging)
 	isLoaded := r.ticker.isContinuous || r.table.Backlog.IsLiveSuspended()
-	r.tailer.update(isLoaded && len(archiveBacklogs) == 0, r.ingester.isPaused(), now)
+	r.tailer.update(isLoaded, r.ingester.isPaused(), now)
 	r.table.SelectParents(now)
 	r.pacing.update(r.links.open, r.table, now)
 	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:

@@ -3,8 +3,6 @@ package routing
 import (
 	"slices"
 	"time"
-
-	"github.com/salvora/blocklace/block"
 )
 
 const (
@@ -34,7 +32,7 @@ type advertisedGap struct {
 func (n *Neighbor) openGap(index int, now time.Time) {
 	route, creator := &n.routes[index], &n.table.creators[index]
 	target := min(route.held, creator.limit)
-	if target > creator.committed && !route.hasGap {
+	if target > creator.getProgress() && !route.hasGap {
 		route.hasGap = true
 		n.table.gaps = append(n.table.gaps, advertisedGap{n, index, target, now, now.Add(gapCheckInterval)})
 	}
@@ -53,9 +51,6 @@ func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) <
 // SetBlockedCreators reports the creators whose pending ranges wait for a block that no subscription delivers.
 func (t *Table) SetBlockedCreators(creators []int) { t.blockedCreators = creators }
 
-// SetArchiveBacklogs reports the creators whose pending ranges wait for many reads of the archive.
-func (t *Table) SetArchiveBacklogs(creators []block.MemberID) { t.archiveBacklogs = creators }
-
 // HasDeadlines reports whether Repair has work to do in the near future.
 func (t *Table) HasDeadlines() bool { return len(t.gaps)+len(t.tentativeCreators) > 0 }
 
@@ -67,7 +62,7 @@ func (t *Table) Repair(now time.Time) {
 	for ; checkedCount < len(t.gaps) && !t.gaps[checkedCount].checkAt.After(now); checkedCount++ {
 		gap := t.gaps[checkedCount]
 		creator := &t.creators[gap.creator]
-		if creator.committed >= min(gap.target, creator.limit) {
+		if creator.getProgress() >= min(gap.target, creator.limit) {
 			gap.neighbor.routes[gap.creator].hasGap = false
 			gap.neighbor.openGap(gap.creator, now)
 			continue
@@ -89,8 +84,7 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	neighbor, creator := gap.neighbor, &t.creators[gap.creator]
 	canServeLive := neighbor.canServeLive(gap.creator)
 	needsPack := slices.Contains(t.blockedCreators, gap.creator)
-	awaitsArchive := creator.received >= gap.target && slices.Contains(t.archiveBacklogs, creator.id)
-	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip && !awaitsArchive {
+	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
 		neighbor.stalledAt = now
 	}
 	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {

@@ -146,16 +146,15 @@ func TestSuspensionDoesNotOutlastItsCauseDuringALongChain(t *testing.T) {
 
 func TestRangesThatWaitForTheArchiveAreNotFetched(t *testing.T) {
 	for _, c := range []struct {
-		backlogs   []block.MemberID
-		advertised uint64
-		expected   bool
-	}{{nil, 10, true}, {[]block.MemberID{creatorID}, 10, false}, {[]block.MemberID{creatorID}, 20, true}} {
+		limit, advertised uint64
+		expected          bool
+	}{{0, 10, true}, {20, 10, false}, {20, 20, true}, {10, 20, false}, {10, 1 << 20, false}} {
 		f := newFixture(t)
 		relay := f.addPeer("relay", 30)
 		f.deliver("relay", 10)
 		f.SetProgress(creatorIndex, 0, 10)
 		f.advertise("relay", c.advertised)
-		f.SetArchiveBacklogs(c.backlogs)
+		f.SetArchiveLimit(creatorIndex, c.limit, f.now)
 		if f.advance(2 * stallDelay); relay.IsStalled(f.now) != c.expected {
 			t.Errorf("%+v: IsStalled is %t with 10 blocks pending", c, !c.expected)
 		}

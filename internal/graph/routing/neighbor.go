@@ -177,7 +177,7 @@ func (n *Neighbor) FindLargestCreatorLead() (lead uint64) {
 func (n *Neighbor) getCreatorLead(index int) uint64 {
 	creator := &n.table.creators[index]
 	held := min(n.routes[index].held, creator.limit)
-	return min(held-min(held, creator.committed), maxGap)
+	return min(held-min(held, creator.getProgress()), maxGap)
 }
 
 // sumGaps sums the amounts by which ahead exceeds behind. live leaves out the

@@ -9,6 +9,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type creatorState struct {
 	committed uint64
 	received  uint64 // committed or pending
 	limit     uint64 // the last sequence that is taken live
+	// quotaLimit and archiveLimit are the arguments of SetLimit and SetArchiveLimit.
+	quotaLimit, archiveLimit uint64
 	// lastFreshAt is when received last rose through a live range.
 	lastFreshAt time.Time
 	// measuredSequence is committed at the last measurement of the load.
@@ -80,7 +83,6 @@ type Table struct {
 	// recentCreators is a superset of those that have a hedge, or have published within quietPeriod.
 	recentCreators  creatorSet
 	blockedCreators []int
-	archiveBacklogs []block.MemberID
 	progressEntries []wire.ProgressEntry // the buffer of Advertise
 	forwarded       wire.Range
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
@@ -116,6 +118,9 @@ func (t *Table) Committed(creator int) uint64 { return t.creators[creator].commi
 // Limit returns the last sequence of a creator that is taken live.
 func (t *Table) Limit(creator int) uint64 { return t.creators[creator].limit }
 
+// GetQuotaLimit returns the last argument of SetLimit.
+func (t *Table) GetQuotaLimit(creator int) uint64 { return t.creators[creator].quotaLimit }
+
 // AddCreators appends the members that are not yet creators and announces them.
 func (t *Table) AddCreators(ids []block.MemberID) {
 	var added []block.MemberID
@@ -124,7 +129,7 @@ func (t *Table) AddCreators(ids []block.MemberID) {
 			t.indexes[id] = len(t.creators)
 			t.outdatedCreators.add(len(t.creators))
 			t.creators = append(t.creators, creatorState{
-				id: id, limit: Unlimited, distance: wire.Unreachable,
+				id: id, limit: Unlimited, quotaLimit: Unlimited, distance: wire.Unreachable,
 				entryDistance: wire.Unreachable,
 			})
 			added = append(added, id)
@@ -152,8 +157,31 @@ func (t *Table) SetProgress(creator int, committed, received uint64) {
 
 // SetLimit stops live traffic of a barred or exhausted creator after a sequence.
 func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
-	isRaised := limit > t.creators[creator].limit
-	t.creators[creator].limit = limit
+	t.creators[creator].quotaLimit = limit
+	t.updateLimit(creator, false, now)
+}
+
+// SetArchiveLimit is SetLimit for a creator whose pending ranges wait for the archive. Those count as committed in gaps and
+// leads, since a pack would only repeat them. A limit of 0 ends that.
+func (t *Table) SetArchiveLimit(creator int, limit uint64, now time.Time) {
+	if state := &t.creators[creator]; state.archiveLimit != limit {
+		state.archiveLimit = limit
+		t.updateLimit(creator, limit == 0, now)
+	}
+}
+
+// getProgress returns the sequence beyond which a neighbor's blocks are missing.
+func (c *creatorState) getProgress() uint64 {
+	if c.archiveLimit > 0 {
+		return c.received
+	}
+	return c.committed
+}
+
+func (t *Table) updateLimit(creator int, mayOpenGaps bool, now time.Time) {
+	state := &t.creators[creator]
+	limit := min(state.quotaLimit, cmp.Or(state.archiveLimit, Unlimited))
+	mayOpenGaps, state.limit = mayOpenGaps || limit > state.limit, limit
 	t.outdatedCreators.add(creator)
 	t.changedCreators.add(creator)
 	if t.creators[creator].committed >= limit {
@@ -163,7 +191,7 @@ func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 		t.setParent(creator, nil)
 	}
 	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the neighbor's last.
-	if isRaised {
+	if mayOpenGaps {
 		t.invalidateLeads()
 		for _, neighbor := range t.neighbors {
 			neighbor.openGap(creator, now)

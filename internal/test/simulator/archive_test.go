@@ -439,10 +439,8 @@ func TestOutdatedNodeKeepsTheLastCopyOfLostTiles(t *testing.T) {
 	s.CheckFinalState()
 }
 
-// Each read of an archived fork ends the fetch that needs it, and the next fetch follows after a delay.
+// In this seed each read of an archived fork ended the fetch that needed it.
 func TestNodeCatchesUpInTimeBesideManyArchivedForks(t *testing.T) {
-	if !*runsKnownIssues {
-		t.Skip("it is expected to fail; -known-issues runs it")
-	}
+	t.Parallel()
 	RunArchivedSeed(t, 9301412, getLog())
 }
