@@ -22,7 +22,7 @@ const (
 	maxSuspectCount = 1024
 )
 
-// archiveScrubber is the leader's check of the segments in which any node's reads have met damage, and of random
+// archiveScrubber is the writer's check of the segments in which any node's reads have met damage, and of random
 // ones. It restores metadata from its other copy, and tiles from neighbors.
 type archiveScrubber struct {
 	*archiver
@@ -49,6 +49,9 @@ type suspect struct {
 func (s *archiveScrubber) runHeartbeat() {
 	damage := s.Archive.TakeDamage()
 	if !s.isWriter {
+		for _, left := range s.suspects {
+			damage = append(damage, left.serial)
+		}
 		s.suspects, s.filled, s.jobs.err = nil, nil, nil
 		s.reportToSiblings(damage)
 	} else {

@@ -22,16 +22,16 @@ const (
 	refusalDelay = 3 * time.Second
 	// maxUnverifiedDuration is how long a stored segment may lack a verdict before that is a problem.
 	maxUnverifiedDuration = time.Minute
-	// rewindDelay is how long the leader waits for the archive's last blocks, or for its metadata, before it continues
+	// rewindDelay is how long the writer waits for the archive's last blocks, or for its metadata, before it continues
 	// an earlier segment. A restore can have dropped those blocks for good.
 	rewindDelay = 30 * time.Minute
-	// maxCandidateCount lets each sibling verify a segment while the leader builds a third.
+	// maxCandidateCount lets each sibling verify a segment while the writer builds a third.
 	maxCandidateCount = network.NodeCount
 	// maxAbandonedCount bounds the uploads that await their deletion.
 	maxAbandonedCount = 16
 )
 
-// uploader is the leader's part: it builds, stores, offers and commits each segment.
+// uploader is the writer's part: it builds, stores, offers and commits each segment.
 type uploader struct {
 	*archiver
 	jobs, deletions jobQueue
@@ -262,7 +262,10 @@ func (u *uploader) offer(next *candidate, earlier []*candidate) {
 	} else if siblings = removeVerifiers(siblings, earlier); len(siblings) == 0 {
 		return
 	}
-	// The siblings take turns, which shares the work and exercises both their settings.
+	// The siblings take turns, but the leader only beside a follower that is busy or has refused a segment.
+	if len(siblings) > 1 && !u.isLeader && u.refusal == nil {
+		siblings = slices.DeleteFunc(siblings, func(sibling Neighbor) bool { return sibling == u.assigner.leader })
+	}
 	u.siblingIndex++
 	chosen := siblings[u.siblingIndex%len(siblings)]
 	for _, other := range u.candidates {
@@ -295,14 +298,12 @@ func (u *uploader) isRepairing() bool {
 
 func (u *uploader) propose(next *candidate) {
 	next.wasProposed, next.isProposing = true, true
-	u.log.CommitArchiveCheckpoint(u.base.Encode(), next.Checkpoint.Encode(), func(error) {
+	u.assigner.commitCheckpoint(u.base.Encode(), next.Checkpoint.Encode(), func() {
 		// The log shows the outcome. Without a commit, the next heartbeat proposes again.
-		u.Loop.PostAfter(archiveJobPause, func() {
-			if u.refreshCheckpoint(); u.committed != u.base {
-				u.advance()
-			}
-			next.isProposing = false
-		})
+		if u.refreshCheckpoint(); u.committed != u.base {
+			u.advance()
+		}
+		next.isProposing = false
 	})
 }
 
@@ -313,7 +314,7 @@ func (u *uploader) getProblem() (err error) {
 	}); index >= 0 {
 		err = fmt.Errorf("no sibling has verified %s; see their logs", describeSegment(u.candidates[index].Checkpoint))
 	} else if !u.blockedSince.IsZero() && now.Sub(u.blockedSince) > maxUnverifiedDuration {
-		err = errors.New("the leader lacks blocks of the archive's last segment")
+		err = errors.New("this node lacks blocks of the archive's last segment")
 	}
 	return cmp.Or(u.jobs.err, u.refusal, err)
 }

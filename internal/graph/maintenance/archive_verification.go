@@ -13,7 +13,7 @@ const maxLackingDuration = 5 * time.Second
 
 var errLacksBlocks = errors.New("this node lacks the segment's blocks")
 
-// uploadVerifier is a sibling's part: it reads the leader's segment back from the store. It also requires its own
+// uploadVerifier is a sibling's part: it reads the writer's segment back from the store. It also requires its own
 // store to hold the segment's heads, which implies every block and pointer in it.
 type uploadVerifier struct {
 	*archiver
@@ -106,7 +106,7 @@ func (v *uploadVerifier) sendVerdict(current *offer) {
 		verdict.Result = wire.ArchiveRefused
 	}
 	if current.err != nil {
-		v.Logger.Warn("cannot verify the leader's "+describeSegment(current.next), "error", current.err)
+		v.Logger.Warn("cannot verify a sibling's "+describeSegment(current.next), "error", current.err)
 	}
 	if v.current = nil; !current.sender.IsClosed() {
 		current.sender.SendNow(verdict)

@@ -27,9 +27,9 @@ const (
 
 // CheckpointLog is where the organization commits the archive's checkpoints. Its methods are safe for concurrent use.
 type CheckpointLog interface {
-	// GetArchiveCheckpoint returns the last checkpoint that this node has applied, and whether it is the one to write
+	// GetArchiveCheckpoint returns the last checkpoint that this node has applied, and whether it can commit
 	// the next.
-	GetArchiveCheckpoint() (encoding string, isWriter bool)
+	GetArchiveCheckpoint() (encoding string, isLeader bool)
 	// CommitArchiveCheckpoint replaces previous by next, unless another has replaced it. done runs on any goroutine.
 	// After an error the checkpoint can still be committed.
 	CommitArchiveCheckpoint(previous, next string, done func(error))
@@ -43,15 +43,16 @@ type ArchiveStatus struct {
 	Problem string
 }
 
-// archiver keeps the organization's history in its archive. The leader writes each segment, a sibling reads it back
+// archiver keeps the organization's history in its archive. One node writes each segment, a sibling reads it back
 // and verifies it, and the leader commits it. Only then does any node raise its floor. See journal/archive.md.
 type archiver struct {
 	*Options
 	log CheckpointLog
-	// committed and isWriter are log's at the last refresh.
-	committed archive.Checkpoint
-	isWriter  bool
+	// committed and isLeader are log's at the last refresh, and isWriter is the assigner's.
+	committed          archive.Checkpoint
+	isLeader, isWriter bool
 
+	assigner writerAssigner
 	uploader uploader
 	verifier uploadVerifier
 	scrubber archiveScrubber
@@ -96,6 +97,7 @@ func (a *archiver) runJob(queue *jobQueue, job func() error, next func()) {
 func newArchiver(options *Options, log CheckpointLog) *archiver {
 	a := &archiver{Options: options, log: log}
 	a.uploader.archiver, a.verifier.archiver, a.scrubber.archiver, a.skipper.archiver = a, a, a, a
+	a.assigner.archiver = a
 	a.scrubber.filler = gapFiller{Options: options, onFilled: a.scrubber.handleFilled}
 	if len(a.Store.Committed().MainHeads()) == 0 {
 		a.skipper.emptyAt = a.Loop.Now()
@@ -104,17 +106,19 @@ func newArchiver(options *Options, log CheckpointLog) *archiver {
 }
 
 func (a *archiver) refreshCheckpoint() {
-	encoding, isWriter := a.log.GetArchiveCheckpoint()
+	encoding, isLeader := a.log.GetArchiveCheckpoint()
 	committed, err := archive.DecodeCheckpoint(encoding)
 	if err != nil { // Only a later release writes such a checkpoint, and then this one does not start.
-		a.isWriter = false
+		a.isLeader, a.isWriter = false, false
 		return
 	}
-	a.committed, a.isWriter = committed, isWriter
+	a.committed, a.isLeader = committed, isLeader
+	a.isWriter = a.assigner.isWriter()
 }
 
 func (a *archiver) runHeartbeat() {
 	a.refreshCheckpoint()
+	a.assigner.runHeartbeat()
 	a.uploader.advance()
 	a.verifier.advance()
 	a.scrubber.runHeartbeat()
@@ -163,7 +167,16 @@ func (a *archiver) handleMessage(sender Neighbor, message wire.Message) error {
 	case *wire.ArchiveAnswer:
 		return a.skipper.handleAnswer(message)
 	case *wire.ArchiveDamage:
-		a.Archive.ReportDamage(message.Serial)
+		// Any other node would report it again.
+		if a.refreshCheckpoint(); a.isWriter {
+			a.Archive.ReportDamage(message.Serial)
+		}
+	case *wire.ArchiveAssignment:
+		a.assigner.handleAssignment(sender, message)
+	case *wire.ArchiveReadiness:
+		a.assigner.availableAt[sender.Peer().NodeIndex] = a.Loop.Now()
+	case *wire.ArchiveProposal:
+		return a.assigner.handleProposal(message)
 	}
 	return nil
 }
@@ -171,11 +184,14 @@ func (a *archiver) handleMessage(sender Neighbor, message wire.Message) error {
 func (a *archiver) getStatus() ArchiveStatus {
 	status := ArchiveStatus{SegmentCount: a.committed.SegmentCount}
 	_, status.FloorSegmentCount = a.Store.GetFloor()
-	err := cmp.Or(a.probing.err, a.uploader.getProblem(), a.scrubber.getProblem(), a.raising.err)
-	if err != nil {
+	if err := a.getProblem(); err != nil {
 		status.Problem = err.Error()
 	}
 	return status
+}
+
+func (a *archiver) getProblem() error {
+	return cmp.Or(a.probing.err, a.uploader.getProblem(), a.scrubber.getProblem(), a.raising.err)
 }
 
 func (a *archiver) drawUploadID() (id archive.UploadID) {

@@ -59,7 +59,7 @@ func TestOldPointerInAPackDelaysOnlyItsDependents(t *testing.T) {
 	m.publishOldPointers(1)
 	m.RunFor(time.Second)
 	m.getNode(3, 0).Publish(m.chains[3].Extend(1, m.chains[2].Head()).Range)
-	for range 2 * routing.MaxLiveGapPerCreator / 250 {
+	for range 3 * routing.MaxLiveGapPerCreator / 250 {
 		m.getNode(1, 0).Publish(m.chains[1].Extend(250).Range)
 		m.RunFor(10 * time.Millisecond)
 	}

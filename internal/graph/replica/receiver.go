@@ -183,7 +183,8 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		r.server.HandleAncestorRequest(sender.link, message)
 	case *wire.AncestorReply:
 		return r.fetcher.HandleAncestorReply(sender.source, message, now)
-	case *wire.ArchiveOffer, *wire.ArchiveVerdict, *wire.ArchiveDamage, *wire.ArchiveQuery, *wire.ArchiveAnswer:
+	case *wire.ArchiveOffer, *wire.ArchiveVerdict, *wire.ArchiveDamage, *wire.ArchiveQuery, *wire.ArchiveAnswer,
+		*wire.ArchiveAssignment, *wire.ArchiveReadiness, *wire.ArchiveProposal:
 		return r.maintainer.HandleArchiveMessage(maintenanceNeighbor{sender, r.table, r.registry}, message)
 	case *wire.RestoreRequest:
 		r.maintainer.ServeRestore(maintenanceNeighbor{sender, r.table, r.registry}, message)

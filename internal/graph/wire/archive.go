@@ -30,7 +30,7 @@ type ArchiveVerdict struct {
 	Result ArchiveResult
 }
 
-// ArchiveDamage tells the siblings, of which the leader repairs it, that a read of an archive segment has met damage.
+// ArchiveDamage tells the siblings, of which the writer repairs it, that a read of an archive segment has met damage.
 type ArchiveDamage struct{ Serial uint32 }
 
 // ArchiveQuery asks a sibling for an ArchiveAnswer, which it sends once its archive is long enough.
@@ -41,6 +41,23 @@ type ArchiveAnswer struct {
 	Checkpoint []byte
 	Serial     uint32
 }
+
+// ArchiveAssignment tells a follower, at each heartbeat of the leader, whether it writes the archive.
+type ArchiveAssignment struct{ IsWriter bool }
+
+// ArchiveReadiness answers an ArchiveAssignment if the follower can write or verify segments.
+type ArchiveReadiness struct{}
+
+// ArchiveProposal asks the leader to commit the checkpoint Next, which a second node has verified, in place of Previous.
+type ArchiveProposal ArchiveOffer
+
+func (*ArchiveAssignment) messageType() byte { return typeArchiveAssignment }
+func (*ArchiveReadiness) messageType() byte  { return typeArchiveReadiness }
+func (*ArchiveProposal) messageType() byte   { return typeArchiveProposal }
+
+func (m *ArchiveAssignment) code(c *codec) { c.CodeBool(&m.IsWriter) }
+func (*ArchiveReadiness) code(*codec)      {}
+func (m *ArchiveProposal) code(c *codec)   { (*ArchiveOffer)(m).code(c) }
 
 func (*ArchiveQuery) messageType() byte   { return typeArchiveQuery }
 func (*ArchiveAnswer) messageType() byte  { return typeArchiveAnswer }

@@ -81,6 +81,9 @@ const (
 	typeArchiveDamage
 	typeArchiveQuery
 	typeArchiveAnswer
+	typeArchiveAssignment
+	typeArchiveReadiness
+	typeArchiveProposal
 	typeFetchCut
 	typeFetchBoundary
 	typeHeldCreators
@@ -135,6 +138,9 @@ var constructors = [...]func() Message{
 	typeArchiveQuery:      func() Message { return new(ArchiveQuery) },
 	typeArchiveAnswer:     func() Message { return new(ArchiveAnswer) },
 	typeArchiveDamage:     func() Message { return new(ArchiveDamage) },
+	typeArchiveProposal:   func() Message { return new(ArchiveProposal) },
+	typeArchiveAssignment: func() Message { return new(ArchiveAssignment) },
+	typeArchiveReadiness:  func() Message { return new(ArchiveReadiness) },
 	typeDurableHeads:      func() Message { return new(DurableHeads) },
 }
 

@@ -7,7 +7,7 @@ import (
 
 // GetArchiveCheckpoint implements maintenance.CheckpointLog. The leader writes the archive, once the organization has
 // finalized its upgrade and for as long as the node serves requests.
-func (s *Sequencer) GetArchiveCheckpoint() (encoding string, isWriter bool) {
+func (s *Sequencer) GetArchiveCheckpoint() (encoding string, isLeader bool) {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
 	isServing := s.status.WaitingFor == "" || s.status.IsReadOnly

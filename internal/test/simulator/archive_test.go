@@ -107,7 +107,7 @@ func TestDamagedArchiveIsRepairedFromPeers(t *testing.T) {
 	o.objects.Lose(lostCopy)
 	o.objects.Lose(findObject("/00000002-", ".tiles"))
 	o.objects.FlipBit(findObject("/00000003-", ".tiles"), 0.5)
-	// A follower's reads find the damage, and the leader repairs it.
+	// A follower's reads find the damage, and the writer repairs it.
 	follower := o.Nodes[(o.FindLeader().peer.NodeIndex+1)%3]
 	listProblems := func() []string {
 		checkpoint, _ := follower.Core().Store.GetFloor()
@@ -122,6 +122,17 @@ func TestDamagedArchiveIsRepairedFromPeers(t *testing.T) {
 	if problems := listProblems(); len(problems) > 0 || !slices.Contains(o.objects.ListAll(), lostCopy) {
 		t.Fatalf("a check still finds %q", problems)
 	}
+	reportCount := 0
+	s.ObserveSiblingFrame = s.decodeFrames(func(_, _ *Node, message wire.Message) {
+		if _, isReport := message.(*wire.ArchiveDamage); isReport {
+			reportCount++
+		}
+	})
+	for _, node := range o.Nodes {
+		node.process.archive.ReportDamage(1)
+	}
+	s.Clock.RunFor(10 * time.Second)
+	expectAtMost(t, "messages for one read of a damaged segment at each node", reportCount, 4)
 	o.PowerOff()
 	o.Start()
 	s.CheckFinalState()

@@ -45,7 +45,11 @@ func (o *Organization) appendAndWait(count int) []*Record {
 
 // observeMessages calls observe with each message between organizations.
 func (s *Simulation) observeMessages(observe func(from, to *Node, message wire.Message)) {
-	s.ObserveFrame = func(from, to *Node, frame []byte) {
+	s.ObserveFrame = s.decodeFrames(observe)
+}
+
+func (s *Simulation) decodeFrames(observe func(from, to *Node, message wire.Message)) func(*Node, *Node, []byte) {
+	return func(from, to *Node, frame []byte) {
 		for len(frame) > 0 {
 			message, rest, err := wire.Decode(frame, protocol.Current)
 			s.check(from, err)

@@ -81,6 +81,8 @@ type Simulation struct {
 	Organizations []*Organization
 	// ObserveFrame, if set, sees every frame between two organizations.
 	ObserveFrame func(from, to *Node, frame []byte)
+	// ObserveSiblingFrame, if set, sees every frame between the replicas of one organization.
+	ObserveSiblingFrame func(from, to *Node, frame []byte)
 
 	config        Config
 	reporter      Reporter
@@ -132,7 +134,9 @@ func New(reporter Reporter, config Config) *Simulation {
 	options := config.Link
 	options.Delay, options.Tap, options.OnClose = s.getDelay, s.inspectFrame, s.recordClose
 	options.GetClockLead, options.GetVersion = s.getClockLead, s.getVersion
-	s.mesh, s.cluster = simnet.New(s.Clock, options), simnet.New(s.Clock, options)
+	meshOptions := options
+	meshOptions.Tap = s.inspectMeshFrame
+	s.mesh, s.cluster = simnet.New(s.Clock, meshOptions), simnet.New(s.Clock, options)
 	s.mesh.Partition(s.isBlocked)
 	s.cluster.Partition(s.isBlocked)
 	options.OnClose = nil // a document link closes whenever its exchange ends

@@ -115,3 +115,9 @@ func (s *Simulation) describeNodes() string {
 	}
 	return text.String()
 }
+
+func (s *Simulation) inspectMeshFrame(from, to network.Peer, frame []byte) {
+	if s.inspectFrame(from, to, frame); from.Member == to.Member && s.ObserveSiblingFrame != nil {
+		s.ObserveSiblingFrame(s.nodes[from], s.nodes[to], frame)
+	}
+}
