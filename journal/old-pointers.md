@@ -39,8 +39,26 @@ read together, with the gaps between them: up to 100 MB/s per node. That made ti
 Now ranges that are pending and wait for the archive are no stall, and a node with such ranges does not start to tail. The p99 was 134 and 149 ms in two runs on four shared cores, where the same code without these rules had 3,008. I did not measure the two rules apart.
 Pending ranges still expire after 5 s, and such a fetch follows. **A flood of 45 s therefore has a p99 of 10.6 s** (one run; the store shared a core with `lacebench`, and took up to 1.3 s per request during those fetches). Nodes began to tail after 40 s.
 
-Not built: ranges that wait for the archive should not expire, and a fetch should limit a creator with such a backlog (`FetchRequest.Limits`) until only its own blocks are missing. A pack's reads should also join fewer gaps than 256 KiB.
-To reproduce it, end the second stream of `flood.json` at 260 s.
+### A wait for the archive delays only its dependents
+
+| Part | Rule |
+|---|---|
+| Gate | Ranges that wait for the archive, directly or through another creator, do not expire |
+| Routing | After 0.5 s their creator gets a limit, as for a spent quota. It rises by 1 MiB once less than 512 KiB are pending. Pending blocks count as held, so the flood is neither a gap nor a backlog |
+| Packs | Outside a catch-up, or beside a known flood, a pack reads nothing from the archive. Its ranges that need it, and their dependents, go to the gate, and the rest is stored at once. That includes a tailing node's packs |
+| Forks | The gate takes none, so the fetch [waits](bugs/1021-archive-miss-ends-fetch.md) |
+| Fallback | Once a third of the creators have waited for 2 s, the archive delays everybody. For 10 s the node behaves as before: a pack's joined reads are several times faster than the gate's |
+
+`flood.json` now floods for 45 s. The other members' p99 from its start was **224 ms** instead of 10.6 s (one run on four shared cores, with 0.48 core per node). The nodes checked 270 to 330 pointers per second, and two tailed for 2 s each. I measured the rules only together.
+
+| Rejected | Why |
+|---|---|
+| Only limiting the fetch, as first designed | Each slice is still read in one piece, 100 MB for 1,000 scattered targets, and a sibling's or a tailing fetch has no limits |
+| Passing every pack's waiting ranges to the gate | In a catch-up nearly all blocks depend on some old pointer, and would overflow it |
+| A larger gate | Any bound ends in the same fetch |
+| Limits from the pacer's holds | A catch-up looks like a flood there |
+
+I first designed for a merged range of a whole flood, which would commit only at its end while tips point into it. That cannot happen: a range has at most 64 KiB.
 
 ## What is left
 

@@ -109,7 +109,6 @@ With that, one run passed with 433 ms. But one before it had passed too, with 33
   Below a quarter of a VM it is saturated again, and its packs grow.
 - A block waits for the source's fsync and round, and meets a stall before its verification and often again before its fsync: 43, 29 and 14 ms on average at a third.
 - If the only path from a member leads through a tailing node, that member's blocks take 2 s, until the node fetches from the peer.
-- A pack's pointers to archived blocks delay all its creators.
 - `Pace` still names the lowest rate of ranges for a tailing node, although it merges them.
 
 ## Wrong guesses

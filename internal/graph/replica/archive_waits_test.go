@@ -9,7 +9,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/routing"
-	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/faultystore"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 )
@@ -34,14 +33,18 @@ func newMeshWithHangingArchive(t *testing.T) (m *mesh, reader *node, resume func
 		shared.RaiseFloor(reader.store, 100)
 	}
 	m.cutPower(reader)
-	m.start(reader)
+	m.startWithoutHashFetches(reader)
 	m.RunFor(3 * time.Second)
 	if !reader.store.Committed().IsUnread(m.chains[1].IDAt(archivedBlockCount)) {
 		t.Fatalf("block %d is not only in the archive", archivedBlockCount)
 	}
-	reader.store.OnMissingHash(func(block.MemberID, uint64) {})
 	shared.Objects.SetHook(func(faultystore.Operation, string) error { return errors.New("the store is away") })
 	return m, reader, func() { shared.Objects.SetHook(nil) }
+}
+
+func (m *mesh) startWithoutHashFetches(n *node) {
+	m.start(n)
+	n.store.OnMissingHash(func(block.MemberID, uint64) {})
 }
 
 // publishOldPointers adds a range to the chain of member 2 in which each block points to an archived one.
@@ -55,7 +58,7 @@ func (m *mesh) publishOldPointers(blockCount int) {
 func TestOldPointerInAPackDelaysOnlyItsDependents(t *testing.T) {
 	t.Parallel()
 	m, reader, resume := newMeshWithHangingArchive(t)
-	m.links.Partition(func(from, to network.Peer) bool { return from == reader.peer || to == reader.peer })
+	m.cutPower(reader)
 	m.publishOldPointers(1)
 	m.RunFor(time.Second)
 	m.getNode(3, 0).Publish(m.chains[3].Extend(1, m.chains[2].Head()).Range)
@@ -63,8 +66,8 @@ func TestOldPointerInAPackDelaysOnlyItsDependents(t *testing.T) {
 		m.getNode(1, 0).Publish(m.chains[1].Extend(250).Range)
 		m.RunFor(10 * time.Millisecond)
 	}
-	m.links.Heal()
-	m.expectExposed(2*time.Second, []*node{reader}, m.chains[1].Head())
+	m.startWithoutHashFetches(reader)
+	m.expectExposed(3*time.Second, []*node{reader}, m.chains[1].Head())
 	for _, chain := range m.chains[2:] {
 		if head := reader.store.Committed().Head(chain.Head().Creator); head.Sequence > 0 {
 			t.Errorf("block %s is stored although its past is unchecked", head)
