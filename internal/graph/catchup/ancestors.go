@@ -138,7 +138,8 @@ func (f *Fetcher) listLimits(source *Source) []wire.Limit {
 		limits = append(limits, wire.Limit{Creator: creator})
 	}
 	for _, limit := range f.options.ArchiveWaits.ListLimits() {
-		if index := slices.IndexFunc(limits, func(other wire.Limit) bool { return other.Creator == limit.Creator }); index >= 0 {
+		index := slices.IndexFunc(limits, func(other wire.Limit) bool { return other.Creator == limit.Creator })
+		if index >= 0 {
 			limits[index].Sequence = min(limits[index].Sequence, limit.Sequence)
 		} else if limit.Creator != f.options.Self.Member {
 			limits = append(limits, limit)
