@@ -2,6 +2,7 @@ package ancestry
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/salvora/blocklace/block"
@@ -11,8 +12,8 @@ import (
 // maxReplyBytes ends a reply after the range that passes it, which bounds the work of one request.
 const maxReplyBytes = 512 << 10
 
-// maxArchivedRangeCount bounds the requests to the object store for one reply, for which the other neighbors wait.
-const maxArchivedRangeCount = 8
+// maxArchiveMissCount bounds the requests to the object store for one reply, for which the other neighbors wait.
+const maxArchiveMissCount = 8
 
 // ReadChains returns the ranges that hold the blocks, and then their parents, up to depth ranges
 // for each block and maxRangeCount in all. It skips what view lacks or cannot read.
@@ -21,19 +22,18 @@ func ReadChains(view blockstore.View, blocks []block.ID, depth uint64, maxRangeC
 		parent    block.ID
 		signature block.Signature
 	}
-	isSent, byteCount, archivedCount := map[rangeKey]bool{}, 0, 0
+	isSent, byteCount, missCount := map[rangeKey]bool{}, 0, 0
 	for ; depth > 0 && len(blocks) > 0; depth-- {
 		var parents []block.ID
 		for _, id := range blocks {
 			if byteCount >= maxReplyBytes || len(ranges) == maxRangeCount {
 				return ranges
 			}
-			if view.IsBelowFloor(id.Creator, id.Sequence) {
-				if archivedCount++; archivedCount > maxArchivedRangeCount {
-					continue
-				}
+			stored, err := view.WithoutArchiveRequests().ReadRange(id)
+			if errors.Is(err, blockstore.ErrArchiveUnavailable) && missCount < maxArchiveMissCount {
+				stored, err = view.ReadRange(id)
+				missCount++
 			}
-			stored, err := view.ReadRange(id)
 			if err != nil {
 				continue
 			}

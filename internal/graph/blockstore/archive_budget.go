@@ -28,6 +28,12 @@ func (v View) WithArchivedHashCache() View {
 	return v
 }
 
+// WithoutArchiveRequests returns v with ErrArchiveUnavailable for each lookup that the archive's cache does not answer.
+func (v View) WithoutArchiveRequests() View {
+	v.isCacheOnly = true
+	return v
+}
+
 // NeedsArchive reports whether Contains may read the archive for id.
 func (v View) NeedsArchive(id block.ID) bool {
 	if v.store.files.floor.Load().mayHaveForkBlock(id) {

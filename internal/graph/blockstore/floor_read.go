@@ -43,7 +43,9 @@ func readBelowFloor[T any](
 	read func(archive.Reader) (T, error),
 ) (T, error) {
 	reader, handle := v.getArchiveReader(f), v.store.onArchiveMiss.Load()
-	reader.IsCacheOnly = v.isOnLoop && handle != nil
+	if reader.IsCacheOnly = v.isCacheOnly || v.isOnLoop && handle != nil; v.isCacheOnly {
+		return read(reader)
+	}
 	if hedge == nil {
 		hedge = func() {}
 	}

@@ -22,6 +22,7 @@ type locator struct {
 	isOnLoop            bool
 	hasArchiveBudget    bool
 	keepsArchivedHashes bool
+	isCacheOnly         bool
 }
 
 // Version counts the changes of one view since Open. It is never 0.

@@ -54,18 +54,18 @@ func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSig
 		View:             f.getLoopView(),
 		Source:           source.link.Peer().Member,
 		MaxGroupBytes:    f.options.Host.Roster().Settings().MaxGroupBytes,
-		VerifySignature:  f.verifySignature,
-		VerifyCredential: f.verifyCredential,
+		VerifySignature:  f.options.verifySignature,
+		VerifyCredential: f.options.verifyCredential,
 	}, ranges, isSigned)
 }
 
-func (f *Fetcher) verifySignature(signed *block.HashedRange, key block.PublicKey) bool {
-	return f.options.Verifier.Verify([]block.SignatureCheck{{Key: key, ID: signed.LastID(), Signature: signed.Signature}})[0]
+func (o *FetcherOptions) verifySignature(signed *block.HashedRange, key block.PublicKey) bool {
+	return o.Verifier.Verify([]block.SignatureCheck{{Key: key, ID: signed.LastID(), Signature: signed.Signature}})[0]
 }
 
 // verifyCredential blames the source unless this node lacks a roster update.
-func (f *Fetcher) verifyCredential(credential *block.Credential) error {
-	err := f.options.Host.Roster().VerifyCredential(credential)
+func (o *FetcherOptions) verifyCredential(credential *block.Credential) error {
+	err := o.Host.Roster().VerifyCredential(credential)
 	if err != nil && !errors.Is(err, roster.ErrMissingDependency) {
 		return fmt.Errorf("%w: %w", pack.ErrInvalid, err)
 	}

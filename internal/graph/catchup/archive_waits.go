@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -32,9 +33,8 @@ type ArchiveWaits interface {
 
 // defersReads reports whether the gate reads the archived targets of the next pack. In a backlog nearly every block
 // depends on some of them, so they are read together, unless a flood is known to be among them.
-func (f *Fetcher) defersReads(current *fetch) bool {
-	backlog, waits := &f.options.Table.Backlog, f.options.ArchiveWaits
-	isLive := !backlog.IsLiveSuspended() || current.isTailing && !backlog.HasBacklog()
+func (c *fetch) defersReads(backlog *routing.Backlog, waits ArchiveWaits) bool {
+	isLive := !backlog.IsLiveSuspended() || c.isTailing && !backlog.HasBacklog()
 	return waits.MayDefer() && (isLive || len(waits.ListLimits()) > 0)
 }
 
@@ -71,9 +71,8 @@ func (c *fetch) isAwaitingArchive(now time.Time) bool {
 
 // hasOutdatedLimit reports that a pack may have failed to close only because the request has left out blocks that no
 // longer wait. A new request brings them faster than a walk through ancestors.
-func (f *Fetcher) hasOutdatedLimit(current *fetch) bool {
-	waits := f.options.ArchiveWaits
-	return slices.ContainsFunc(current.archiveLimits, func(limit wire.Limit) bool {
+func (c *fetch) hasOutdatedLimit(waits ArchiveWaits) bool {
+	return slices.ContainsFunc(c.archiveLimits, func(limit wire.Limit) bool {
 		return !waits.MayDefer() || !waits.IsWaiting(limit.Creator)
 	})
 }

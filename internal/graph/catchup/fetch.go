@@ -293,7 +293,8 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	current.packs[0], current.packs = nil, current.packs[1:]
 	current.startedCount--
 	f.options.Host.RecordPack(received.verified.Ranges())
-	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) && !f.hasOutdatedLimit(current) {
+	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) &&
+		!current.hasOutdatedLimit(f.options.ArchiveWaits) {
 		f.startResolution(source, received)
 		return true
 	}

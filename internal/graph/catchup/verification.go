@@ -63,7 +63,8 @@ func (q *verificationQueue) discardPacks() {
 // startVerification verifies a pack off the loop, and then advances its fetch.
 func (f *Fetcher) startVerification(source *Source, received *receivedPack) {
 	current, loop := source.fetch, f.options.Loop
-	received.members, received.defersReads = f.options.Host.Roster(), f.defersReads(current)
+	received.members = f.options.Host.Roster()
+	received.defersReads = current.defersReads(&f.options.Table.Backlog, f.options.ArchiveWaits)
 	if !current.unverified.push(received, f.options.JobLimit) {
 		return
 	}
