@@ -6,7 +6,6 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/routing"
-	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 const (
@@ -35,7 +34,7 @@ type pacing struct {
 	// takes longer.
 	baseInterval, tickInterval time.Duration
 	speed                      speedControl
-	meshPace                   wire.Pace     // without TickMilliseconds
+	meshRate                   uint64 // of ranges per second
 	workDuration               time.Duration // of a tick, smoothed
 	endedAt                    time.Time
 	// recentDelay is the processing delay over recentDelayWindow.
@@ -89,11 +88,11 @@ func (p *pacing) update(links []*connection, table *routing.Table, now time.Time
 		processingDelay: p.getDelay(),
 		publishInterval: interval,
 		isRateBound:     interval > minTicksPerPublication*p.tickInterval,
-		meshRate:        p.meshPace.RangeRate,
+		meshRate:        p.meshRate,
 		isStrained:      p.isCatchingUp.Load() || table.Congestion.HasQueues(now),
 	}, now)
 	p.followNeighbors(links)
-	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshPace.RangeRate, p.tickInterval))
+	p.setPublishInterval(findAffordableInterval(&table.Traffic, p.meshRate, p.tickInterval))
 }
 
 func (p *pacing) setPublishInterval(affordable time.Duration, needsHold bool) {

@@ -148,7 +148,6 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 			sender.nextAdvertisement = time.Time{}
 		}
 		sender.pace.received = *message
-		r.pacing.followRates(r.links.open)
 	case *wire.Balances:
 		r.handleBalances(sender, message)
 	case *wire.Heads:

@@ -65,7 +65,8 @@ type Options struct {
 	FlushInterval time.Duration
 	// GetCPULoad returns a value below 1 while the machine has CPU time to spare. If it is nil, none is spare.
 	GetCPULoad func() float64
-	// IgnoresLoad keeps the highest speed. It is for a replica that stands in for many members of a benchmark.
+	// IgnoresLoad keeps the highest speed, and names the rate of ranges that the neighbors do. It is for a replica that
+	// stands in for many members of a benchmark.
 	IgnoresLoad bool
 	// PackJobLimit is how many packs are built, and verified, at once. The default is 1.
 	PackJobLimit int

@@ -87,7 +87,6 @@ func (s *sender) sendTick(recipient *connection, tick *tickState, now time.Time)
 		message.Number = tick.number
 	}
 	if isDue {
-		s.pacing.relayRate(recipient)
 		recipient.Send(&wire.Clock{Milliseconds: s.server.GetClock(), IsDelayed: neighbor.IsDelayedSibling(now)})
 	}
 	recipient.expectsTick = isDue

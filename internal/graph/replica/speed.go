@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -12,14 +13,18 @@ import (
 // from its own load, and tells its neighbors what it can take:
 //
 //   - An organization ticks as fast as its slowest node, and writes to a peer no faster than that peer ticks.
-//   - Every node verifies every range, so the mesh publishes at the lowest rate that any node names.
+//   - Every node verifies every range, so a creator publishes for the rate that most of its neighbors name. The others
+//     merge ranges or take packs, at their own pace.
 //
-// Speed 1 is what every member must sustain, so no neighbor can make a node slower than that. See journal/speed.md.
+// Speed 1 is what every member must sustain, so no neighbor can make a node slower than that. See journal/speed.md and
+// journal/slow-minorities.md.
 const (
 	maxSpeed = 4
 	// baseRangeRate is the number of signed ranges per second that the whole mesh aims at, at speed 1.
 	baseRangeRate = 3750
-	// rangeRateStep rounds the rate, so that it seldom has to spread anew.
+	// The lowest rate of every neighborsPerIgnoredRate neighbors is ignored. Among thousands of nodes, some are always slow.
+	neighborsPerIgnoredRate = 5
+	// rangeRateStep rounds the rate, so that it seldom has to be sent anew.
 	rangeRateStep = baseRangeRate / 10
 	// maxRangeRateGrowth bounds a node's rate by the one that it has carried: an idle machine says nothing about
 	// what a range costs there.
@@ -41,8 +46,7 @@ const (
 	spareTickLoad = 0.7
 	// riseExponent allows for the third or more of the load that does not grow with the rate.
 	riseExponent = 1.5
-	// sampleWeight is that of the last measurement. A dip of one node's rate slows the whole mesh, so a
-	// garbage collection or a burst must not cause one.
+	// sampleWeight is that of the last measurement, so that a garbage collection or a burst does not lower the rate.
 	sampleWeight = 1.0 / 3
 )
 
@@ -91,7 +95,7 @@ func (s *speedControl) update(inputs speedInputs, now time.Time) {
 	}
 	switch {
 	case s.ignoresLoad:
-		s.speed = maxSpeed
+		s.speed, rate = maxSpeed, float64(inputs.meshRate)
 	case inputs.isStrained:
 		s.speed, rate = s.speed/2, float64(s.rangeRate)/2
 	default:
@@ -134,23 +138,18 @@ func (p *pacing) followNeighbors(links []*connection) {
 			p.tickInterval = max(p.tickInterval, p.getLinkInterval(open))
 		}
 	}
-	p.followRates(links)
+	p.meshRate = selectMeshRate(p.speed.rangeRate, links)
 }
 
-func (p *pacing) followRates(links []*connection) {
-	p.meshPace = wire.Pace{RangeRate: p.speed.rangeRate}
+// selectMeshRate returns the highest rate that four fifths of the node and its neighbors take. The peers are a random
+// sample of the members, so all creators find about the same one.
+func selectMeshRate(ownRate uint64, links []*connection) uint64 {
+	rates := append(make([]uint64, 0, len(links)+1), ownRate)
 	for _, open := range links {
-		// A rate that its node has raised would circulate for ever, but its distance grows with each link. A standby link
-		// advertises too seldom for that.
-		received := open.pace.received
-		if received.Distance == wire.MaxPaceDistance || open.link.IsStandby() {
-			continue
-		}
-		rate, distance := max(received.RangeRate, baseRangeRate), received.Distance+1
-		if cmp.Or(cmp.Compare(rate, p.meshPace.RangeRate), cmp.Compare(distance, p.meshPace.Distance)) < 0 {
-			p.meshPace = wire.Pace{RangeRate: rate, Distance: distance}
-		}
+		rates = append(rates, min(max(open.pace.received.RangeRate, baseRangeRate), maxSpeed*baseRangeRate))
 	}
+	slices.Sort(rates)
+	return rates[len(rates)/neighborsPerIgnoredRate]
 }
 
 func (p *pacing) getOwnInterval() time.Duration {
@@ -170,27 +169,15 @@ func (p *pacing) mayDefer(previousAt time.Time, interval time.Duration, now time
 	return now.Sub(previousAt).Abs() <= min(interval, p.baseInterval)-p.getInterval()
 }
 
-// relayRate adds a changed rate to a frame that leaves anyway. A raised one crosses wire.MaxPaceDistance links before
-// it takes effect, which advertisements alone would stretch to seconds.
-func (p *pacing) relayRate(recipient *connection) {
-	sent := &recipient.pace.sent
-	if !recipient.link.IsStandby() && (sent.RangeRate != p.meshPace.RangeRate || sent.Distance != p.meshPace.Distance) {
-		p.sendPace(recipient)
-	}
-}
-
 // sendPace tells a neighbor of a changed pace.
 func (p *pacing) sendPace(recipient *connection) {
-	current, interval := p.meshPace, p.tickInterval
+	current, interval := wire.Pace{RangeRate: p.speed.rangeRate}, p.tickInterval
 	if recipient.neighbor.IsSibling() {
 		interval = p.getOwnInterval() // Siblings would otherwise keep each other at an interval that none needs.
 		current.DelayMilliseconds = uint64(min(p.getDelay().Milliseconds(), wire.MaxTickMilliseconds))
 	}
 	current.IsTailing = p.isTailing.Load()
 	current.TickMilliseconds = uint64(min(interval.Milliseconds(), wire.MaxTickMilliseconds))
-	if recipient.link.IsStandby() {
-		current.RangeRate, current.Distance = 0, 0
-	}
 	if current != recipient.pace.sent {
 		recipient.pace.sent = current
 		recipient.Send(&current)

@@ -72,52 +72,29 @@ func TestBusyMemberGetsNoMoreFramesFromAFastPeer(t *testing.T) {
 	m.expectConvergence(200 * time.Millisecond)
 }
 
-func TestMeshPublishesAtTheLowestRateOfItsNodes(t *testing.T) {
+func TestSlowNodesSetTheRateOnlyBeyondAFifthOfTheNeighbors(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 5, 1)
-	expectRate := func(expected uint64, getOwnRate func(*node) uint64) {
-		t.Helper()
-		for _, n := range m.nodes {
-			// No test can afford the traffic that justifies these rates.
-			n.pacing.speed.rangeRate, n.pacing.speed.measuredAt = getOwnRate(n), n.loop.Now()
-		}
-		for range 40 {
-			for _, n := range m.nodes {
-				n.pacing.speed.measuredAt = n.loop.Now()
-			}
-			m.runLoad(100*time.Millisecond, listIndexes(5)...)
-		}
-		for _, n := range m.nodes {
-			if rate := n.pacing.meshPace.RangeRate; rate != expected {
-				t.Errorf("%s takes the mesh's rate for %d, expected %d", n.peer, rate, expected)
-			}
-		}
-	}
-	for _, lowest := range []uint64{6000, 9000, baseRangeRate, 12_000} {
-		expectRate(lowest, func(n *node) uint64 {
-			if n == m.getNode(3, 1) {
-				return lowest
-			}
-			return maxSpeed * baseRangeRate
-		})
-	}
-}
-
-func TestChangedRateTakesEffectSoonUnderLoad(t *testing.T) {
-	t.Parallel()
-	m := newMesh(t, 5, 1)
-	for _, lowest := range []uint64{6000, 9000, 7000, 10_000} {
-		for end := m.Elapsed() + 750*time.Millisecond; m.Elapsed() < end; m.RunFor(10 * time.Millisecond) {
+	const organizationCount, slowRate, fastRate = 9, 4500, 9000
+	m := newMesh(t, organizationCount, 4)
+	// A node has 11 rates: its own, and those of two siblings and of eight peers.
+	for _, step := range []struct {
+		slowCount int
+		expected  uint64
+	}{{0, fastRate}, {3, slowRate}, {1, fastRate}, {2, fastRate}} {
+		for range 15 {
 			for index, n := range m.nodes {
-				n.pacing.speed.rangeRate, n.pacing.speed.measuredAt = lowest+uint64(index), n.loop.Now()
+				// No test can afford the traffic that justifies these rates.
+				n.pacing.speed.rangeRate, n.pacing.speed.measuredAt = fastRate, n.loop.Now()
+				if index < step.slowCount*network.NodeCount {
+					n.pacing.speed.rangeRate = slowRate
+				}
 			}
-			for organization := range 5 {
-				m.publish(organization, 1)
-			}
+			m.runLoad(100*time.Millisecond, 0, organizationCount-1)
 		}
-		for _, n := range m.nodes {
-			if rate := n.pacing.meshPace.RangeRate; rate != lowest {
-				t.Errorf("%s takes the mesh's rate for %d, expected %d", n.peer, rate, lowest)
+		for _, n := range m.nodes[step.slowCount*network.NodeCount:] {
+			if rate := n.pacing.meshRate; rate != step.expected {
+				t.Errorf("beside %d slow members, %s publishes for a rate of %d, expected %d",
+					step.slowCount, n.peer, rate, step.expected)
 			}
 		}
 	}

@@ -10,8 +10,6 @@ const (
 	// MaxMemberCount limits the entries of Members, Progress and Routes, and
 	// the members announced on one link.
 	MaxMemberCount = 1 << 14
-	// MaxPaceDistance limits Pace.Distance. It exceeds the diameter of the mesh, counting links between siblings.
-	MaxPaceDistance = 12
 	// MaxTickMilliseconds limits the times of Tick, Pace and FetchTail.
 	MaxTickMilliseconds = 10_000
 	// maxClockMilliseconds, 34 years, keeps differences of clocks within a time.Duration.
@@ -260,7 +258,6 @@ func (m *Tick) code(c *codec) {
 func (m *Pace) code(c *codec) {
 	c.CodeBounded(&m.TickMilliseconds, MaxTickMilliseconds, "time between frames")
 	c.CodeInteger(&m.RangeRate)
-	c.CodeBounded(&m.Distance, MaxPaceDistance, "distance of the rate")
 	c.CodeBounded(&m.DelayMilliseconds, MaxTickMilliseconds, "processing delay")
 	c.CodeBool(&m.IsTailing)
 }

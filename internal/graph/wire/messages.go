@@ -124,9 +124,8 @@ type Tick struct {
 type Pace struct {
 	// TickMilliseconds is the time between the frames that the sender takes.
 	TickMilliseconds uint64
-	// RangeRate is the lowest number of ranges per second that a node of the mesh is known to take, and Distance the
-	// number of links to that node.
-	RangeRate, Distance uint64
+	// RangeRate is the number of ranges per second that the sender could verify singly.
+	RangeRate uint64
 	// DelayMilliseconds tells a sibling the sender's processing delay. It is zero on links to other organizations.
 	DelayMilliseconds uint64
 	// IsTailing says that the sender takes all blocks from one of its siblings, and wants few frames.

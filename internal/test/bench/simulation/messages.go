@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -89,6 +90,10 @@ func (l *linkAdapter) filterMessages(frame []byte) (kept []byte) {
 			l.announceRoutes(message.IDs)
 		case *wire.Pace:
 			l.tickInterval.Store(int64(time.Duration(message.TickMilliseconds) * time.Millisecond))
+			if t.Workload.IsSlowException(t.Organizations[l.Peer().Member]) {
+				message.RangeRate = math.MaxUint32 // The hub takes its few neighbors for a sample of all members.
+				encoding = wire.Append(nil, protocol.Current, message)
+			}
 		case *wire.Routes:
 			encoding = wire.Append(nil, protocol.Current, l.followRoutes(message))
 		case *wire.Range:

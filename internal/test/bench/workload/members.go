@@ -64,3 +64,14 @@ func (w *Workload) ListParties(stream *Stream, proposer int) Selector {
 func (w *Workload) HasDecisions() bool {
 	return slices.ContainsFunc(w.Streams, func(stream Stream) bool { return stream.Operation == Decide })
 }
+
+// IsSlowException reports that a fault throttles the organization, but not every running one. The simulated members
+// then resemble the others.
+func (w *Workload) IsSlowException(organization int) bool {
+	isUnthrottled := func(candidate int) bool {
+		return !slices.ContainsFunc(w.Faults, func(fault Fault) bool {
+			return fault.Action == Throttle && fault.Organizations.Contains(candidate)
+		})
+	}
+	return !isUnthrottled(organization) && slices.ContainsFunc(w.Running, isUnthrottled)
+}
