@@ -6,6 +6,7 @@ def format_figure(figure): figure // {} | "\(.p50 | round3)/\(.p99 | round3)/\(.
   | "\(if .holds then "" else "!" end)\(.metric | sub("_(ms|s|count|cores|mib)$"; "")).\(.statistic)[\(.from_s)-\(.to_s)]=\(.measured | round3)/\(.at_most)"),
  "| visibility \(format_figure(.diagnosis.last_node_ms)) ack \(format_figure(.figures.append_ms)) cores \(format_figure(.figures.node_cpu_cores))",
  (select(.figures.path_direct_ms.p99 > 20) | "direct \(.figures.path_direct_ms.p99 | round3) mesh \(.figures.path_through_mesh_ms.p99 | round3)"),
+ (.stages.resources[]? | select(.name == "node: ranges" or .name == "node: ticks") | "\(.name[6:]) \(.values[0] | round3)"),
  "elections \([.elections[]?] | add // 0)",
  ((.invalid, .violations) // [] | select(length > 0) | .[0] | .[0:200])
 ] | join(" ")
