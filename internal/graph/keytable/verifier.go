@@ -19,19 +19,20 @@ import (
 )
 
 const (
-	// A signature takes 22 entries of the base point's table (4 MiB), and 43 or 37 of its key's (129 or 222 KiB).
+	// A signature takes 22 entries of the base point's table (4 MiB), and 37 to 85 of its key's (222 to 32 KiB).
+	// Even the smallest table is much faster than none, so the windows shrink until every member has one.
 	baseWindowBits                     = 12
-	minKeyWindowBits, maxKeyWindowBits = 6, 7
+	minKeyWindowBits, maxKeyWindowBits = 3, 7
 	// maxTableBytes bounds the tables of all keys.
-	maxTableBytes = 72 << 20
+	maxTableBytes = 96 << 20
 	// minValidCount signatures precede a key's table.
 	minValidCount = 16
 	// Each check allows for building entriesPerCheck entries, which take about as long as it does.
 	entriesPerCheck = 32
 	// checksPerYield take about 50 µs.
 	checksPerYield = 4
-	// Later tables serve rarer keys and pay off later, so each tablesPerSlowdown of them add to the checks for the next.
-	tablesPerSlowdown = 170
+	// Later tables serve rarer keys and pay off later, so each slowdownBytes of them add to the checks for the next.
+	slowdownBytes = 36 << 20
 	// maxCandidateCount bounds the keys whose signatures are counted. The counts restart beyond it.
 	maxCandidateCount = 1 << 13
 	// A table is replaced only if minIdleCount signatures of other keys have followed its last use.
@@ -150,7 +151,7 @@ func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results [
 		clear(v.validCounts)
 	}
 	checkCount, checksPerTable := v.checkCount.Load(), uint64(countEntries(v.keyWindowBits)/entriesPerCheck)
-	checksPerTable *= uint64(1 + len(v.tables)/tablesPerSlowdown)
+	checksPerTable *= uint64(1 + len(v.tables)*countEntries(v.keyWindowBits)*entryBytes/slowdownBytes)
 	v.paidCount = max(v.paidCount, checkCount-min(checkCount, uint64(len(checks))+checksPerTable))
 	for index, isValid := range results {
 		key := checks[index].Key
