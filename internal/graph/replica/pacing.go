@@ -34,7 +34,7 @@ type pacing struct {
 	// takes longer.
 	baseInterval, tickInterval time.Duration
 	speed                      speedControl
-	meshRate                   uint64 // of ranges per second
+	meshRate                   uint64        // of ranges per second
 	workDuration               time.Duration // of a tick, smoothed
 	endedAt                    time.Time
 	// recentDelay is the processing delay over recentDelayWindow.
