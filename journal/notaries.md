@@ -43,7 +43,7 @@ and of the blocks that this covers. A node holds those with the chain, so all no
 |---|---|---|
 | The cutoff | The first stamp with the deadline's tag *after* the first that covers the decision, or that one if it is late | The first such tag in the whole chain: each node would need the notary's whole history, and an early wrong tag would void a minute for good |
 | The first cover | Chunks of 64 blocks of the notary's chain, from the target's position in the log. All decisions of that time share them | The index, from the target upward, as for a date. It finds *a* cover, but a notary that references blocks out of order would have different first ones at different nodes. A window of sequences in the rule: honest votes would be void after an outage |
-| A long search | It waits while the other notaries can decide, and takes the index if the target has few successors | |
+| A long search | It waits while the other notaries can decide. [Then](#dishonest-notaries) it takes the index, or summaries of the chain | |
 | Votes that differ | `cancelled` needs a majority of its own, and `expired` waits until none is possible | Any majority against the commit: two parties could book different final states, though both are failures |
 | A barred notary | Its votes count up to its last good block. The state is `disputed` only if it could complete a majority | Disputing all its decisions |
 | Which rows a stamp concerns | A table by notary and minute: 0 once a closing block is held, else the deadline | Visiting all open rows at each stamp |
@@ -72,8 +72,33 @@ It found bugs [1010](bugs/1010-bundle-proves-another-outcome.md) to [1015](bugs/
 More than 16,384 due rows now start a pass over the open ones, 1,024 in a step. It is stored as a reevaluation, so lists and streams already make up for the rest.
 Half of the model's histories run with a limit of one row. Holding back the notary's head instead would have made lists differ from `GetDecision`.
 
+## Dishonest notaries
+
+`BenchmarkDishonestNotary` gives one of three notaries a long chain, beside 200 decisions with a commit and eight busy parties. The table has the first step after a restart, during which
+all lists and watches of decisions wait. "Needed" means that a second notary is silent. The old code ran once on four cores, the new one once at 20,000 blocks and three times on one core at a million.
+
+| The notary | Old, 20,000 blocks, needed | New, the same | New, a million, needed | New, a million, honest majority |
+|---|---|---|---|---|
+| Is honest | 11 ms | 6 ms | 16-17 ms | 15-17 ms |
+| Never stamps, as any member that a proposer names | 8 ms | 12 ms | 25-39 ms | 11-17 ms |
+| Omits the parties | 813 ms | 28 ms | 594-644 ms | 21-28 ms |
+| The same, with 16,000 decisions | 1.6 s | 0.8 s | 5.7-6.5 s, and then 0.5-0.8 s for each stamp | 1.3-1.4 s |
+| Is revoked, with its last good block on the node's side branch | **35.6 s** | 10 ms | 373-533 ms | 13-20 ms |
+| Repeats the deadline's tag, without references | **19.3 s** | 85 ms | 227-321 ms | 16-18 ms |
+
+The last two grew with decisions times blocks, and the first search of each notary ran whatever the others had voted. Two rules now bound the cost:
+
+- **A first search reads 1,024 blocks, and one page of the index at most.** It no longer walks a fork, or follows the index past 1,024 matches. An honest majority then decides.
+- **A long search reads a chain once for all targets.** A summary of 1,024 blocks has the highest referenced sequence of each member, and is made without hashing. A fork is read through
+  samples of its IDs, with the same chunks and summaries as a main branch. That replaces the walk of a fork, and [1013](bugs/1013-omitting-notary-stalls-the-states.md)'s progress per member.
+
+My first version kept all searches in one cache. With 16,000 open decisions the short ones displaced the long ones, and each stamp took 4.5 s.
+
 ## What is left
 
+- Each stamp of a notary visits the open decisions on which it could vote, at 40 µs each and 16,384 in a step. A notary that keeps so many open delays each change by most of a second.
+- The stamps of the benchmark have 8 references. With 64, reading a million once should take several times as long.
+- A forked party and a notary that stamps its other branch defeat the summaries. So do a repeated deadline and decisions in alternating order, for the shared search of a cutoff. Neither is measured.
 - A bundle proves no expiry, and no other outcome if a notary has missed it.
 - An audit directory takes no date. The date of its last block covers it.
 - A node lists no other member's last stamp, so only the notary's own alert reports that it has stopped.

@@ -9,4 +9,6 @@ during which lists and watches are `unavailable`.
 
 **Fix.** No stamp covers a block before one covers its ancestor, so the searches for one member share their progress. The first takes 134 ms, and that step 10 ms.
 
-**Test.** stamps `TestLongSearchServesTheTargetsSuccessors`.
+[Summaries of the chain](../notaries.md#dishonest-notaries) have since replaced that.
+
+**Test.** stamps `TestShortSearchEndsAndALongOneReadsTheChainOnce`.

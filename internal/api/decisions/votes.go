@@ -69,7 +69,7 @@ func (s *evaluator) countVotes(
 // answers r is known to have, up to a time after the position's heads were read.
 func (s *evaluator) completeVotes(ctx context.Context, r *row, position *Position, searched []block.MemberID) error {
 	var targets []decision.Answer
-	// One notary can have stopped long ago, and the others' votes then spare the search of its later blocks.
+	// One notary can have stopped long ago or be dishonest, and the others' votes then spare the search of its later blocks.
 	for pending, isShort := slices.Clone(r.proposal.GetNotaries()), true; len(pending) > 0; isShort = false {
 		var postponed []block.MemberID
 		for _, notary := range pending {
@@ -213,7 +213,8 @@ func (s *evaluator) findVote(
 		if stamp.Minute >= deadline {
 			head = stamp.ID
 		} else if first.Sequence == 0 || stamp.ID.Sequence < first.Sequence {
-			if cutoff, err = s.stamps.FindCutoff(ctx, stamp.ID, head, deadline); err != nil {
+			query := stamps.CutoffQuery{Origin: stamp.ID, Head: head, Minute: deadline, IsShort: isShort}
+			if cutoff, err = s.stamps.FindCutoff(ctx, query); err != nil {
 				return decision.Vote{}, false, err
 			}
 			first, head = stamp.ID, cmp.Or(cutoff, head)

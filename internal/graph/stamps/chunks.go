@@ -1,6 +1,7 @@
 package stamps
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
-// A notary's main branch is read in chunks of chunkLength blocks, which the searches for all blocks of that time share.
+// A notary's branch is read in chunks of chunkLength blocks, which the searches for all blocks of that time share.
 const (
 	chunkLength = 64
 	// cachedReferenceCount references take about 12 MiB, and are 4 minutes of three notaries at the peak.
@@ -17,8 +18,8 @@ const (
 )
 
 type chunkKey struct {
-	notary block.MemberID
-	index  uint64
+	branchKey
+	index uint64
 }
 
 func getChunkIndex(sequence uint64) uint64 { return (sequence - 1) / chunkLength }
@@ -46,34 +47,31 @@ func (c *chunk) indexPointers() {
 	}
 }
 
-// loadChunk returns a chunk that reaches head, which is a sequence of the main branch, or the chunk's end.
-func (f *Finder) loadChunk(key chunkKey, head uint64) (chunk, error) {
+// loadChunk returns a chunk that reaches head, which is a sequence of b, or the chunk's end.
+func (f *Finder) loadChunk(ctx context.Context, b *branch, index, head uint64) (chunk, error) {
+	key := chunkKey{b.branchKey, index}
 	loaded, isCached := f.chunks.get(key)
 	if !isCached {
 		loaded = chunk{last: key.index * chunkLength, cost: chunkLength}
 	}
 	end, cachedLast := (key.index+1)*chunkLength, loaded.last
-	for loaded.stamps = slices.Clip(loaded.stamps); loaded.last < min(head, end); {
-		stored, err := f.view.ReadRangeAt(key.notary, loaded.last+1)
-		if err != nil {
-			return loaded, err
-		}
-		stamps, err := f.parseRange(&stored.Range)
-		if err != nil {
-			return loaded, err
-		}
+	loaded.stamps = slices.Clip(loaded.stamps)
+	err := f.visitRanges(ctx, b, loaded.last+1, min(head, end), func(stored *block.Range, partEnd uint64) (bool, error) {
+		stamps, err := f.parseRange(stored)
+		last := min(partEnd, end)
 		for _, stamp := range stamps {
-			if sequence := stamp.ID.Sequence; sequence > loaded.last && sequence <= end && len(stamp.Header.Pointers) > 0 {
+			if sequence := stamp.ID.Sequence; sequence > loaded.last && sequence <= last && len(stamp.Header.Pointers) > 0 {
 				loaded.stamps, loaded.cost = append(loaded.stamps, stamp), loaded.cost+len(stamp.Header.Pointers)
 			}
 		}
-		loaded.last = min(stored.Last(), end)
-	}
-	if loaded.last != cachedLast {
+		loaded.last = last
+		return true, err
+	})
+	if err == nil && loaded.last != cachedLast {
 		loaded.indexPointers()
 		f.chunks.put(key, loaded, loaded.cost)
 	}
-	return loaded, nil
+	return loaded, err
 }
 
 // chunkEnd is the position of a chunk's last block while the view's count of rewrites is rewriteCount.
@@ -101,7 +99,7 @@ func (f *Finder) findFirstCandidate(notary block.MemberID, target block.ID) (uin
 			// The archive holds the past of all its blocks.
 			isEarlier := !isArchived && !f.view.HasForks(target.Creator) && f.view.IsBelowFloor(notary, count*chunkLength)
 			if !isEarlier {
-				end, err := f.locateChunkEnd(chunkKey{notary, count - 1}, rewriteCount)
+				end, err := f.locateChunkEnd(chunkKey{branchKey{notary: notary}, count - 1}, rewriteCount)
 				if err != nil {
 					return 0, err
 				}

@@ -23,13 +23,15 @@ type Finder struct {
 	view  blockstore.View
 	index *refindex.Index
 
-	// These describe only main branches, which never change.
+	// These describe blocks of one branch, which never change.
+	forks         *cache[branchKey, *branch]
 	chunks        *cache[chunkKey, chunk]
 	chunkEnds     *cache[chunkKey, chunkEnd]
-	covers        *cache[coverKey, coverSearch]
-	omissions     *cache[omissionKey, omission]
+	summaries     *cache[chunkKey, spanSummary]
 	cutoffs       *cache[minuteKey, cutoffSearch]
 	recentMinutes *cache[minuteKey, recentMinute]
+	// The searches of all other decisions do not displace the long ones.
+	covers, longCovers *cache[coverKey, coverProgress]
 }
 
 // NewFinder returns a Finder of the stamps in view. index must have the keys of its references and tags.
@@ -39,8 +41,10 @@ func NewFinder(view blockstore.View, index *refindex.Index) *Finder {
 		index:         index,
 		chunks:        newCache[chunkKey, chunk](cachedReferenceCount),
 		chunkEnds:     newCache[chunkKey, chunkEnd](cachedPositionCount),
-		covers:        newCache[coverKey, coverSearch](cachedSearchCount),
-		omissions:     newCache[omissionKey, omission](cachedPositionCount),
+		covers:        newCache[coverKey, coverProgress](cachedSearchCount),
+		longCovers:    newCache[coverKey, coverProgress](cachedSearchCount),
+		summaries:     newCache[chunkKey, spanSummary](cachedSummaryCount),
+		forks:         newCache[branchKey, *branch](cachedSampleCount),
 		cutoffs:       newCache[minuteKey, cutoffSearch](cachedMinuteCount),
 		recentMinutes: newCache[minuteKey, recentMinute](cachedMinuteCount),
 	}

@@ -98,7 +98,11 @@ func (f *fixture) compareSearches(random *rand.Rand) {
 	expected = f.selectFirst(func(s Stamp) bool {
 		return s.ID.Sequence > origin.ID.Sequence && s.ID.Sequence <= head.Sequence && s.Minute == minute
 	})
-	if actual, err := f.FindCutoff(f.Context(), origin.ID, head, minute); actual != expected || err != nil {
+	if actual, err := f.FindCutoff(
+		f.Context(),
+		CutoffQuery{origin.ID, head, minute, false},
+	); actual != expected ||
+		err != nil {
 		f.Fatalf(
 			"the cutoff after %d is %d with error %v, expected %d",
 			origin.ID.Sequence,
@@ -106,6 +110,9 @@ func (f *fixture) compareSearches(random *rand.Rand) {
 			err,
 			expected.Sequence,
 		)
+	}
+	if f.view.HasForks(head.Creator) { // FindNearest takes a stamp of any branch.
+		return
 	}
 	nearest, err := f.FindNearest(f.Context(), NearestQuery{
 		Target:        testnetwork.Must((&feed.Loader{View: f.view}).Load(target)),
@@ -153,56 +160,88 @@ func TestSearchesAreExactWhileTheLogIsArchived(t *testing.T) {
 	}
 }
 
-func TestOnlyANotaryThatOmitsABusyMemberTakesALongSearch(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.exposeBlocks(f.creator, 2)
-	earlier, query := f.creator.IDAt(1), CoverQuery{Target: f.creator.Head(), IsShort: true}
-	search := func(description string, expected error) {
-		query.Head = f.notary.Head()
-		if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID.Sequence != 0 || !errors.Is(err, expected) {
-			t.Errorf("%s: the search returns %v with error %v, expected %v", description, stamp, err, expected)
+// exposeStamps stores count stamps in ranges of random lengths.
+func (f *fixture) exposeStamps(random *rand.Rand, count int, draw func() (block.ID, block.Minute)) {
+	for index := range count {
+		target, minute := draw()
+		pointers := []block.Pointer{{ID: target, Kind: block.PointerReference}}
+		header := f.notary.AppendHeader(block.Header{Pointers: pointers, Tags: block.NewStampTags(minute)})
+		if f.stamps = append(f.stamps, Stamp{f.notary.Head(), minute, &header}); random.IntN(40) == 0 || index == count-1 {
+			f.expose(f.notary.Publish())
 		}
-	}
-	omitTarget := func() {
-		for range 2 * shortSearchChunkCount {
-			f.exposeStamp(earlier, 1)
-			f.exposeBlocks(f.notary, chunkLength)
-		}
-	}
-	omitTarget()
-	search("the creator has stopped", nil)
-	f.exposeBlocks(f.notary, 2*chunkLength)
-	f.exposeBlocks(f.creator, 1)
-	query.Target = f.creator.Head()
-	f.exposeBlocks(f.creator, maxIndexedSuccessorCount)
-	f.exposeBlocks(f.notary, 4*shortSearchChunkCount*chunkLength)
-	search("the notary has stopped", nil)
-	omitTarget()
-	search("the notary omits the creator", ErrLongSearch)
-	query.Head, query.IsShort = f.exposeStamp(f.creator.Head(), 1), false
-	if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID != query.Head {
-		t.Error(cmp.Or(err, errors.New("the long search misses the stamp")))
 	}
 }
 
-func TestLongSearchServesTheTargetsSuccessors(t *testing.T) {
+// The notary omits the creator for thousands of stamps, repeats a minute as often, and forks within ranges.
+func TestSearchesAreExactOnEachBranchOfADishonestNotary(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.exposeBlocks(f.creator, 4+maxIndexedSuccessorCount)
-	first := f.exposeStamp(f.creator.IDAt(1), 1)
-	for range 2 * shortSearchChunkCount {
-		f.exposeStamp(f.creator.IDAt(1), 1)
-		f.exposeBlocks(f.notary, chunkLength)
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	f.exposeBlocks(f.creator, 2*maxIndexedSuccessorCount)
+	for range 3 {
+		covered := uint64(1)
+		f.exposeStamps(random, 4*spanLength, func() (block.ID, block.Minute) {
+			if random.IntN(1500) == 0 {
+				covered += random.Uint64N(f.creator.Head().Sequence - covered)
+				return f.creator.IDAt(covered), 102
+			}
+			return f.creator.IDAt(1), block.Minute(100 + random.IntN(2))
+		})
+		for range 60 {
+			f.compareSearches(random)
+		}
+		f.stamps = f.stamps[:spanLength/2+random.IntN(len(f.stamps)/4)]
+		f.notary = f.notary.Fork(f.stamps[len(f.stamps)-1].ID.Sequence)
+		f.exposeBlocks(f.notary, 1)
 	}
-	search := func(sequence uint64, isShort bool, expected block.ID) {
-		query := CoverQuery{Target: f.creator.IDAt(sequence), Head: f.notary.Head(), IsShort: isShort}
-		if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID != expected || err != nil {
-			t.Errorf("the first stamp of block %d is %v with error %v, expected %v", sequence, stamp.ID, err, expected)
+}
+
+func TestShortSearchEndsAndALongOneReadsTheChainOnce(t *testing.T) {
+	t.Parallel()
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	f.exposeBlocks(f.creator, 2*maxIndexedSuccessorCount)
+	f.exposeStamps(random, 6*spanLength, func() (block.ID, block.Minute) { return f.creator.IDAt(1), 1 })
+	cover := f.exposeStamp(f.creator.Head(), 1)
+	query := CoverQuery{Target: f.creator.IDAt(3), Head: cover, IsShort: true}
+	_, coverErr := f.FindFirstCover(f.Context(), query)
+	_, cutoffErr := f.FindCutoff(f.Context(), CutoffQuery{f.notary.IDAt(1), cover, 1, true})
+	if !errors.Is(coverErr, ErrLongSearch) || !errors.Is(cutoffErr, ErrLongSearch) {
+		t.Errorf("the short searches return %v and %v, expected ErrLongSearch", coverErr, cutoffErr)
+	}
+	query.IsShort = false
+	if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID != cover {
+		t.Error(cmp.Or(err, errors.New("the long search misses the stamp")))
+	}
+	main := branchKey{notary: cover.Creator}
+	_, isParsed := f.chunks.get(chunkKey{main, getChunkIndex(4 * spanLength)})
+	if _, isSummarized := f.summaries.get(chunkKey{main, 4}); isParsed || !isSummarized {
+		t.Errorf("a span without a cover is parsed: %t, and summarized: %t; expected only a summary", isParsed, isSummarized)
+	}
+}
+
+func TestIndexSparesTheChainOfAStoppedNotaryOrForAStoppedCreator(t *testing.T) {
+	t.Parallel()
+	for _, hasNotaryStopped := range []bool{false, true} {
+		f := newFixture(t)
+		if f.exposeBlocks(f.creator, 2); hasNotaryStopped {
+			f.exposeBlocks(f.creator, maxIndexedSuccessorCount)
+		}
+		for range 4 * shortSearchChunkCount {
+			if f.exposeBlocks(f.notary, chunkLength); !hasNotaryStopped {
+				f.exposeStamp(f.creator.IDAt(1), 1)
+			}
+		}
+		search := func(sequence uint64, expected block.ID) {
+			query := CoverQuery{Target: f.creator.IDAt(sequence), Head: f.notary.Head()}
+			if stamp, err := f.FindFirstCover(f.Context(), query); stamp.ID != expected || err != nil {
+				t.Errorf("the first stamp of block %d is %v with error %v, expected %v", sequence, stamp.ID, err, expected)
+			}
+		}
+		search(2, block.ID{})
+		cover := f.exposeStamp(f.creator.Head(), 1)
+		f.openFinder()
+		search(2, cover)
+		if _, isSummarized := f.summaries.get(chunkKey{branchKey{notary: cover.Creator}, 2}); isSummarized {
+			t.Error("the search has read the notary's chain, expected that it takes the index")
 		}
 	}
-	search(2, false, block.ID{})
-	search(3, true, block.ID{})
-	search(1, true, first)
-	search(4, true, f.exposeStamp(f.creator.Head(), 1))
 }

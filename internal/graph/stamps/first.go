@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/feed"
@@ -19,12 +20,17 @@ const (
 	// A longer search takes the index if the target has fewer than maxIndexedSuccessorCount successors, as when its
 	// creator was barred soon after.
 	maxIndexedSuccessorCount = 4096
+	// maxMatchCount blocks of a notary with one key are more than the stamps of a minute.
+	maxMatchCount = 1024
 	// cachedSearchCount searches take about 10 MiB.
 	cachedSearchCount = 64 << 10
 )
 
-// ErrLongSearch ends a search with CoverQuery.IsShort. Another continues it.
-var ErrLongSearch = errors.New("the notary has no stamp of the block soon after it")
+// ErrLongSearch ends a search with IsShort, whose cost no notary can raise. Another continues it.
+var ErrLongSearch = errors.New("the search of the notary's chain is long")
+
+// errTooManyMatches ends a search of the index, which then takes longer than reading the chain.
+var errTooManyMatches = errors.New("too many blocks of the notary have the key")
 
 // CoverQuery is the input of FindFirstCover.
 type CoverQuery struct {
@@ -34,157 +40,147 @@ type CoverQuery struct {
 }
 
 type coverKey struct {
-	notary block.MemberID
+	branchKey
 	target block.Hash
 }
 
-// coverSearch is the progress on a main branch: stamp, which lacks its header, is the result, or none precedes next.
-type coverSearch struct {
+// coverProgress is the state of a search: stamp, which lacks its header, is the result, or none precedes next.
+type coverProgress struct {
 	stamp Stamp
 	next  uint64
-	// hasMetStamp is set if a chunk since the last multiple of shortSearchChunkCount had a stamp with pointers.
+}
+
+// coverSearch is one call of FindFirstCover.
+type coverSearch struct {
+	*Finder
+	CoverQuery
+	coverProgress
+	branch *branch
+	// hasMetStamp is set if the blocks before next had a stamp with pointers.
 	hasMetStamp bool
 }
 
-type omissionKey struct{ notary, creator block.MemberID }
-
-// omission states that no stamp before the sequence next covers the block at target. Then none covers a later one.
-type omission struct{ target, next uint64 }
-
-// shareOmission moves a search for target to where one for an ancestor has come, or keeps its progress for the successors.
-// Each decision would otherwise read the whole chain of a notary that omits a member.
-func (f *Finder) shareOmission(search *coverSearch, notary block.MemberID, target block.ID) {
-	if search.stamp.ID.Sequence != 0 || f.view.HasForks(target.Creator) {
-		return
-	}
-	key := omissionKey{notary, target.Creator}
-	if known, _ := f.omissions.get(key); known.target <= target.Sequence && known.next >= search.next {
-		search.next = known.next
-	} else if search.next >= known.next {
-		f.omissions.put(key, omission{target.Sequence, search.next}, 1)
-	}
-}
+func (s *coverSearch) isComplete() bool { return s.stamp.ID.Sequence != 0 || s.next > s.Head.Sequence }
 
 // FindFirstCover returns the first stamp that covers the target, without its header, or the zero Stamp.
-func (f *Finder) FindFirstCover(ctx context.Context, query CoverQuery) (Stamp, error) {
-	forked, mainHead, err := f.searchFork(ctx, query.Target, query.Head)
-	if err != nil || mainHead.Sequence == 0 {
-		return forked, err
+func (f *Finder) FindFirstCover(ctx context.Context, query CoverQuery) (_ Stamp, err error) {
+	s := coverSearch{Finder: f, CoverQuery: query}
+	if s.branch, err = f.openBranch(ctx, query.Head, query.IsShort); err != nil {
+		return Stamp{}, err
 	}
-	key := coverKey{mainHead.Creator, query.Target.Hash}
-	search, isCached := f.covers.get(key)
+	key, searches := coverKey{s.branch.branchKey, query.Target.Hash}, f.longCovers
+	progress, isCached := searches.get(key)
 	if !isCached {
-		if search.next, err = f.findFirstCandidate(key.notary, query.Target); err != nil {
+		searches = f.covers
+		progress, isCached = searches.get(key)
+	}
+	if s.coverProgress = progress; !isCached {
+		if s.next, err = f.findFirstCandidate(key.notary, query.Target); err != nil {
 			return Stamp{}, err
 		}
+		s.next = min(s.next, s.branch.mainLength+1)
 	}
-	f.shareOmission(&search, key.notary, query.Target)
-	for chunkCount := 0; search.stamp.ID.Sequence == 0 && search.next <= mainHead.Sequence && err == nil; chunkCount++ {
-		switch isLong := chunkCount > 0 && chunkCount%shortSearchChunkCount == 0; {
-		case isLong && !search.hasMetStamp:
-			err = f.skipToNextStamp(ctx, &search, mainHead)
-		case isLong && f.getHighestSequence(query.Target.Creator)-query.Target.Sequence < maxIndexedSuccessorCount:
-			err = f.searchIndex(ctx, &search, query.Target, mainHead)
-		case isLong && query.IsShort:
-			err = ErrLongSearch
-		default:
-			search.hasMetStamp = search.hasMetStamp && !isLong
-			err = cmp.Or(f.searchChunk(&search, query.Target, mainHead), ctx.Err())
+	if err = s.searchChunks(ctx, s.next+spanLength-1); err == nil && !s.isComplete() {
+		if searches, err = f.longCovers, ErrLongSearch; !query.IsShort {
+			err = s.searchSpans(ctx)
 		}
 	}
-	f.shareOmission(&search, key.notary, query.Target)
-	search.stamp.Header, search.hasMetStamp = nil, false
-	if f.covers.put(key, search, 1); search.stamp.ID.Sequence == 0 || search.stamp.ID.Sequence > mainHead.Sequence {
-		return forked, err
+	s.stamp.Header = nil
+	if searches.put(key, s.coverProgress, 1); s.stamp.ID.Sequence > query.Head.Sequence {
+		return Stamp{}, err
 	}
-	return search.stamp, err
+	return s.stamp, err
 }
 
-// searchFork returns the first cover among the ancestors of head that are on no main branch, and the last other ancestor.
-func (f *Finder) searchFork(ctx context.Context, target, head block.ID) (first Stamp, mainHead block.ID, _ error) {
-	loader := feed.Loader{View: f.view}
-	for head.Sequence > 0 && f.view.HasForks(head.Creator) {
-		if isOnMain, err := f.view.IsChainAncestor(head, f.view.Head(head.Creator)); isOnMain || err != nil {
-			return first, head, err
+// searchChunks continues the search until it has passed the sequence last.
+func (s *coverSearch) searchChunks(ctx context.Context, last uint64) error {
+	for !s.isComplete() && s.next <= last {
+		loaded, err := s.loadChunk(ctx, s.branch, getChunkIndex(s.next), s.Head.Sequence)
+		if err != nil {
+			return err
 		}
-		stored, err := loader.Load(head)
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return first, head, err
-		}
-		if minute, isStamp := block.ParseStamp(stored.Header.Tags); isStamp {
-			if _, isFound, err := f.findCoveringReference(&Stamp{Header: stored.Header}, target); err != nil {
-				return first, head, err
-			} else if isFound {
-				first = Stamp{ID: head, Minute: minute}
+		s.hasMetStamp = s.hasMetStamp || len(loaded.stamps) > 0
+		for _, pointer := range loaded.pointers[s.Target.Creator] {
+			if stamp := &loaded.stamps[pointer.stampIndex]; pointer.sequence >= s.Target.Sequence &&
+				stamp.ID.Sequence >= s.next {
+				if _, isFound, err := s.findCoveringReference(stamp, s.Target); err != nil {
+					return err
+				} else if isFound {
+					s.stamp = *stamp
+					return nil
+				}
 			}
 		}
-		head.Sequence, head.Hash = head.Sequence-1, stored.Header.PreviousHash
+		s.next = loaded.last + 1
 	}
-	return first, head, nil
-}
-
-func (f *Finder) searchChunk(search *coverSearch, target, head block.ID) error {
-	loaded, err := f.loadChunk(chunkKey{head.Creator, getChunkIndex(search.next)}, head.Sequence)
-	if err != nil {
-		return err
-	}
-	search.hasMetStamp = search.hasMetStamp || len(loaded.stamps) > 0
-	for _, pointer := range loaded.pointers[target.Creator] {
-		if stamp := &loaded.stamps[pointer.stampIndex]; pointer.sequence >= target.Sequence &&
-			stamp.ID.Sequence >= search.next {
-			if _, isFound, err := f.findCoveringReference(stamp, target); err != nil {
-				return err
-			} else if isFound {
-				search.stamp = *stamp
-				return nil
-			}
-		}
-	}
-	search.next = loaded.last + 1
 	return nil
 }
 
-// skipToNextStamp passes the blocks of a member that is no notary, or was none for some time.
-func (f *Finder) skipToNextStamp(ctx context.Context, search *coverSearch, head block.ID) (err error) {
-	passed := block.ID{Creator: head.Creator, Sequence: search.next - 1}
-	if passed.Hash, err = f.view.HashAt(passed.Creator, passed.Sequence); err != nil {
-		return err
-	}
-	keys := []refindex.Key{refindex.GetTagKey(head.Creator, &block.StampMarker)}
-	stamp, _, err := f.findFirstIndexed(
-		ctx,
-		keys,
-		f.index.FindStart(passed, head.Creator, refindex.Position{}),
-		search.next,
-		head,
-		func(stamp *Stamp) (bool, error) { return len(stamp.Header.Pointers) > 0, nil },
-	)
-	if err == nil {
-		search.next = cmp.Or(stamp.ID.Sequence, head.Sequence+1)
+// searchSpans completes the search. The index spares it the spans without a summary, which can be in the archive.
+func (s *coverSearch) searchSpans(ctx context.Context) (err error) {
+	for usesIndex := s.branch.isMain(); !s.isComplete() && err == nil; {
+		index := (s.next - 1) / spanLength
+		last := (index + 1) * spanLength
+		summary, isCached := s.summaries.get(chunkKey{s.branch.branchKey, index})
+		switch {
+		case isCached:
+		case last > s.Head.Sequence:
+			return s.searchChunks(ctx, last)
+		case usesIndex && !s.hasMetStamp:
+			err, s.hasMetStamp = s.skipToNextStamp(ctx), true
+		case usesIndex && s.getHighestSequence(s.Target.Creator)-s.Target.Sequence < maxIndexedSuccessorCount:
+			err = s.searchIndex(ctx)
+		default:
+			summary, err = s.summarizeSpan(ctx, s.branch, index)
+		}
+		switch {
+		case errors.Is(err, errTooManyMatches):
+			usesIndex, err = false, nil
+		case err != nil || summary == nil:
+		case summary[s.Target.Creator] >= s.Target.Sequence:
+			err = s.searchChunks(ctx, last)
+		default:
+			s.next, s.hasMetStamp = last+1, len(summary) > 0
+		}
 	}
 	return err
 }
 
-// searchIndex completes a search up to head by the references to all successors of target.
-func (f *Finder) searchIndex(ctx context.Context, search *coverSearch, target, head block.ID) error {
-	stored, err := (&feed.Loader{View: f.view}).Load(target)
+// skipToNextStamp passes the blocks of a member that is no notary, or was none for some time.
+func (s *coverSearch) skipToNextStamp(ctx context.Context) (err error) {
+	passed := block.ID{Creator: s.Head.Creator, Sequence: s.next - 1}
+	if passed.Hash, err = s.view.HashAt(passed.Creator, passed.Sequence); err != nil {
+		return err
+	}
+	keys := []refindex.Key{refindex.GetTagKey(passed.Creator, &block.StampMarker)}
+	stamp, _, err := s.findFirstIndexed(ctx, keys, s.index.FindStart(passed, passed.Creator, refindex.Position{}),
+		s.next, s.Head, func(stamp *Stamp) (bool, error) { return len(stamp.Header.Pointers) > 0, nil })
+	if err == nil {
+		s.next = cmp.Or(stamp.ID.Sequence, s.Head.Sequence+1)
+	}
+	return err
+}
+
+// searchIndex completes the search by the references to all successors of the target.
+func (s *coverSearch) searchIndex(ctx context.Context) error {
+	stored, err := (&feed.Loader{View: s.view}).Load(s.Target)
 	if err != nil {
 		return err
 	}
-	keys := listReferenceKeys(target.Creator, target.Sequence, f.getHighestSequence(target.Creator))
-	stamp, _, err := f.findFirstIndexed(ctx, keys, f.findReferenceStart(stored), search.next, head,
+	keys := listReferenceKeys(s.Target.Creator, s.Target.Sequence, s.getHighestSequence(s.Target.Creator))
+	stamp, _, err := s.findFirstIndexed(ctx, keys, s.findReferenceStart(stored), s.next, s.Head,
 		func(stamp *Stamp) (bool, error) {
-			_, isFound, err := f.findCoveringReference(stamp, target)
+			_, isFound, err := s.findCoveringReference(stamp, s.Target)
 			return isFound, err
 		})
 	if err == nil {
-		search.stamp, search.next = stamp, head.Sequence+1
+		s.stamp, s.next = stamp, s.Head.Sequence+1
 	}
 	return err
 }
 
 // findFirstIndexed returns the first stamp, from the sequence first to head, that has one of keys and that selects accepts.
-// Without one it returns the zero Stamp, and the end of the index.
+// Without one it returns the zero Stamp, and the end of the index. It can return errTooManyMatches.
 func (f *Finder) findFirstIndexed(
 	ctx context.Context,
 	keys []refindex.Key,
@@ -195,12 +191,16 @@ func (f *Finder) findFirstIndexed(
 ) (_ Stamp, end refindex.Position, err error) {
 	loader := feed.Loader{View: f.view}
 	page := refindex.TagPage{End: since, HasMore: true}
-	for page.HasMore {
+	for matchCount := 0; page.HasMore; {
 		if page, err = f.index.FindTags(ctx, keys, page.End); err != nil {
 			return Stamp{}, since, err
 		}
+		page.Sources = slices.DeleteFunc(page.Sources, func(source block.ID) bool { return source.Creator != head.Creator })
+		if matchCount += len(page.Sources); matchCount > maxMatchCount {
+			return Stamp{}, since, errTooManyMatches
+		}
 		for _, source := range page.Sources {
-			if source.Creator != head.Creator || source.Sequence < first || source.Sequence > head.Sequence {
+			if source.Sequence < first || source.Sequence > head.Sequence {
 				continue
 			}
 			stamp, err := f.loadStamp(&loader, source)

@@ -1,7 +1,9 @@
 package stamps
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,7 +18,7 @@ const (
 )
 
 type minuteKey struct {
-	notary block.MemberID
+	branchKey
 	minute block.Minute
 }
 
@@ -26,52 +28,84 @@ type cutoffSearch struct {
 	origin, cutoff block.ID
 	last           uint64
 	end            refindex.Position
+	// hasTooManyMatches is set once the notary has repeated the tag so often that only its chain is searched.
+	hasTooManyMatches bool
 }
 
-// FindCutoff returns the first stamp after origin, up to its descendant head, that has the tag of minute, or the zero ID.
-func (f *Finder) FindCutoff(ctx context.Context, origin, head block.ID, minute block.Minute) (_ block.ID, err error) {
-	fresh := cutoffSearch{origin: origin, last: origin.Sequence}
-	if f.view.HasForks(head.Creator) {
-		fresh, err = f.continueCutoffSearch(ctx, fresh, head, minute)
-		return fresh.cutoff, err
-	}
-	// The decisions with one deadline share a search.
-	key, mainHead := minuteKey{head.Creator, minute}, f.view.Head(head.Creator)
-	search, isCached := f.cutoffs.get(key)
-	if isCached = isCached && search.origin.Sequence <= origin.Sequence; isCached {
-		search, err = f.continueCutoffSearch(ctx, search, mainHead, minute)
-	}
-	if err == nil && (!isCached || search.cutoff.Sequence != 0 && search.cutoff.Sequence <= origin.Sequence) {
-		search, err = f.continueCutoffSearch(ctx, fresh, mainHead, minute)
-	}
+// CutoffQuery is the input of FindCutoff.
+type CutoffQuery struct {
+	// Head is Origin or a descendant.
+	Origin, Head block.ID
+	Minute       block.Minute
+	IsShort      bool
+}
+
+// FindCutoff returns the first stamp after the origin, up to the head, that has the tag of the minute, or the zero ID.
+func (f *Finder) FindCutoff(ctx context.Context, query CutoffQuery) (block.ID, error) {
+	b, err := f.openBranch(ctx, query.Head, query.IsShort)
 	if err != nil {
 		return block.ID{}, err
 	}
-	if f.cutoffs.put(key, search, 1); search.cutoff.Sequence > head.Sequence {
-		return block.ID{}, nil
+	// The decisions with one deadline share a search.
+	key, origin := minuteKey{b.branchKey, query.Minute}, query.Origin
+	search, isCached := f.cutoffs.get(key)
+	if isCached = isCached && search.origin.Sequence <= origin.Sequence; isCached {
+		err = f.continueCutoffSearch(ctx, &search, b, &query)
+	}
+	if err == nil && (!isCached || search.cutoff.Sequence != 0 && search.cutoff.Sequence <= origin.Sequence) {
+		search = cutoffSearch{origin: origin, last: origin.Sequence, hasTooManyMatches: search.hasTooManyMatches}
+		err = f.continueCutoffSearch(ctx, &search, b, &query)
+	}
+	if f.cutoffs.put(key, search, 1); err != nil || search.cutoff.Sequence > query.Head.Sequence {
+		return block.ID{}, err
 	}
 	return search.cutoff, nil
 }
 
-func (f *Finder) continueCutoffSearch(
-	ctx context.Context,
-	search cutoffSearch,
-	head block.ID,
-	minute block.Minute,
-) (cutoffSearch, error) {
-	if search.cutoff.Sequence != 0 || search.last >= head.Sequence {
-		return search, nil
+// continueCutoffSearch leaves a true statement in search, also if it fails.
+func (f *Finder) continueCutoffSearch(ctx context.Context, search *cutoffSearch, b *branch, query *CutoffQuery) error {
+	if search.cutoff.Sequence != 0 || search.last >= b.head.Sequence {
+		return nil
 	}
-	tag := minute.ComputeTag()
-	since := f.index.FindStart(search.origin, head.Creator, search.end)
-	stamp, end, err := f.findFirstIndexed(ctx, []refindex.Key{refindex.GetTagKey(head.Creator, &tag)}, since,
-		search.last+1, head, func(stamp *Stamp) (bool, error) { return slices.Contains(stamp.Header.Tags, tag), nil })
-	// The end of the index would skip the stamps that have arrived after head.
-	if f.view.Head(head.Creator) == head {
-		search.end = end
+	tag := query.Minute.ComputeTag()
+	if !search.hasTooManyMatches {
+		since := f.index.FindStart(search.origin, b.notary, search.end)
+		stamp, end, err := f.findFirstIndexed(ctx, []refindex.Key{refindex.GetTagKey(b.notary, &tag)}, since,
+			search.last+1, b.head, func(stamp *Stamp) (bool, error) { return slices.Contains(stamp.Header.Tags, tag), nil })
+		if err == nil {
+			// The end of the index would skip the stamps that have arrived after the head.
+			if search.cutoff, search.last = stamp.ID, b.head.Sequence; f.view.Head(b.notary) == b.head {
+				search.end = end
+			}
+		}
+		if search.hasTooManyMatches = errors.Is(err, errTooManyMatches); !search.hasTooManyMatches {
+			return err
+		}
 	}
-	search.cutoff, search.last = stamp.ID, head.Sequence
-	return search, err
+	if query.IsShort {
+		return ErrLongSearch
+	}
+	return f.visitRanges(
+		ctx,
+		b,
+		search.last+1,
+		b.head.Sequence,
+		func(stored *block.Range, end uint64) (_ bool, err error) {
+			var stamps []Stamp
+			if bytes.Contains(stored.Bodies, tag[:]) {
+				if stamps, err = f.parseRange(stored); err != nil {
+					return false, err
+				}
+			}
+			for _, stamp := range slices.Backward(stamps) {
+				if stamp.ID.Sequence > search.last && stamp.ID.Sequence <= end && slices.Contains(stamp.Header.Tags, tag) {
+					search.cutoff = stamp.ID
+				}
+			}
+			search.last = end
+			return search.cutoff.Sequence == 0, nil
+		},
+	)
 }
 
 // recentMinute is a result of FindRecentMinute while the notary's chain ends at head.
@@ -82,7 +116,7 @@ type recentMinute struct {
 
 // FindRecentMinute returns the highest minute that notary has tagged from MaxSilence before now to the minute after, or 0.
 func (f *Finder) FindRecentMinute(ctx context.Context, notary block.MemberID, now time.Time) (block.Minute, error) {
-	key, head := minuteKey{notary, block.GetMinute(now)}, f.view.Head(notary)
+	key, head := minuteKey{branchKey{notary: notary}, block.GetMinute(now)}, f.view.Head(notary)
 	cached, isCached := f.recentMinutes.get(key)
 	if isCached && cached.head == head || head.Sequence == 0 {
 		return cached.minute, nil
