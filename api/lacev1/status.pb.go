@@ -1122,6 +1122,8 @@ type CatchUpStatus struct {
 	Source          string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	RemainingBlocks uint64                 `protobuf:"varint,3,opt,name=remaining_blocks,json=remainingBlocks,proto3" json:"remaining_blocks,omitempty"`
 	BlocksPerSecond float64                `protobuf:"fixed64,4,opt,name=blocks_per_second,json=blocksPerSecond,proto3" json:"blocks_per_second,omitempty"`
+	// The index of the sibling from which the node takes all blocks while it is short of CPU time.
+	TailedNodeIndex *uint32 `protobuf:"varint,5,opt,name=tailed_node_index,json=tailedNodeIndex,proto3,oneof" json:"tailed_node_index,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1180,6 +1182,13 @@ func (x *CatchUpStatus) GetRemainingBlocks() uint64 {
 func (x *CatchUpStatus) GetBlocksPerSecond() float64 {
 	if x != nil {
 		return x.BlocksPerSecond
+	}
+	return 0
+}
+
+func (x *CatchUpStatus) GetTailedNodeIndex() uint32 {
+	if x != nil && x.TailedNodeIndex != nil {
+		return *x.TailedNodeIndex
 	}
 	return 0
 }
@@ -1724,12 +1733,14 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"RetiredKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
-	"\tremovable\x18\x02 \x01(\bR\tremovable\"\x96\x01\n" +
+	"\tremovable\x18\x02 \x01(\bR\tremovable\"\xdd\x01\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12)\n" +
 	"\x10remaining_blocks\x18\x03 \x01(\x04R\x0fremainingBlocks\x12*\n" +
-	"\x11blocks_per_second\x18\x04 \x01(\x01R\x0fblocksPerSecond\"*\n" +
+	"\x11blocks_per_second\x18\x04 \x01(\x01R\x0fblocksPerSecond\x12/\n" +
+	"\x11tailed_node_index\x18\x05 \x01(\rH\x00R\x0ftailedNodeIndex\x88\x01\x01B\x14\n" +
+	"\x12_tailed_node_index\"*\n" +
 	"\x10GetRosterRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\xaa\x01\n" +
 	"\x11GetRosterResponse\x12\x1d\n" +
@@ -1837,6 +1848,7 @@ func file_lacev1_status_proto_init() {
 		return
 	}
 	file_lacev1_status_proto_msgTypes[4].OneofWrappers = []any{}
+	file_lacev1_status_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

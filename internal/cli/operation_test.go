@@ -156,7 +156,9 @@ func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
 		BlockCount: 1_000_000,
 		CatchUp:    &lacev1.CatchUpStatus{Active: true, RemainingBlocks: 3_000_000, BlocksPerSecond: 40_100},
 	}}}}}
-	const expected = "node 0: ready; catching up: 25% held, 3000000 blocks left, about 1m15s at 40100 blocks/s"
+	status.Nodes[0].Status.message.CatchUp.TailedNodeIndex = new(uint32(0))
+	const expected = "node 0: ready; catching up: 25% held, 3000000 blocks left, about 1m15s at 40100 blocks/s; " +
+		"short of CPU time, tailing node 0"
 	if err := status.checkReadiness(); err == nil || err.Error() != expected {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}

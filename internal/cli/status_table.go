@@ -57,6 +57,9 @@ func (s nodeStatus) describeState() string {
 	if status.GetCatchUp().GetActive() {
 		parts = append(parts, describeCatchUp(status))
 	}
+	if catchUp := status.GetCatchUp(); catchUp != nil && catchUp.TailedNodeIndex != nil {
+		parts = append(parts, fmt.Sprintf("short of CPU time, tailing node %d", catchUp.GetTailedNodeIndex()))
+	}
 	if isPublishingKey(status.GetCluster()) {
 		parts = append(parts, "publishing a new signing key")
 	}

@@ -80,6 +80,9 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 			SubscriptionCount: uint32(link.SubscriptionCount),
 		})
 	}
+	if graph.CatchUp.IsTailing {
+		response.CatchUp.TailedNodeIndex = new(uint32(graph.CatchUp.TailedSibling.NodeIndex))
+	}
 	if graph.CatchUp.Active {
 		response.CatchUp.Source = graph.CatchUp.Source.String()
 		response.CatchUp.RemainingBlocks = graph.CatchUp.RemainingBlocks

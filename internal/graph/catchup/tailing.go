@@ -14,11 +14,8 @@ import (
 
 // A tailing fetch does not end with its source's log. It continues in rounds, each of which sends what has become
 // durable since the last. The requester sets the least time between them, and a round waits until the requester has
-// stored the earlier ones. So the slower a node is, the fewer and larger are its packs, each with one signature per
+// stored the last. So the slower a node is, the fewer and larger are its packs, each with one signature per
 // creator. See journal/tailing.md.
-
-// maxUnstoredPackCount lets a pack wait in the socket of a node that stalls, which then needs no round trip.
-const maxUnstoredPackCount = 2
 
 // tailResponse is the part of a response that concerns its rounds.
 type tailResponse struct {
@@ -49,7 +46,7 @@ func (s *Server) StartRound(link network.Link) (isStarted bool) {
 		return false
 	}
 	current, now := s.responses[index], s.loop.Now()
-	if tail := current.tail; tail.unstoredCount >= maxUnstoredPackCount || now.Sub(tail.startedAt).Abs() < tail.interval {
+	if tail := current.tail; tail.unstoredCount > 0 || now.Sub(tail.startedAt).Abs() < tail.interval {
 		return false
 	}
 	current.tail.startedAt, current.endPosition, current.selectionError = now, s.durable.GetEndPosition(), nil
@@ -76,6 +73,14 @@ func (f *Fetcher) Tail(source *Source, interval time.Duration) {
 		}
 	}
 	f.tailed, f.tailInterval = source, interval
+}
+
+// FindTailedSibling returns the source of Tail.
+func (f *Fetcher) FindTailedSibling() (peer network.Peer, isTailing bool) {
+	if f.tailed == nil {
+		return network.Peer{}, false
+	}
+	return f.tailed.link.Peer(), true
 }
 
 // MayTail is false while a backlog has to pass along the siblings in their order.

@@ -97,7 +97,8 @@ func (h *holders) queueAllHeads(recipient *Link) (isComplete bool) {
 	now := h.options.Loop.Now()
 	state.sentVersion, state.sentAt = version, now
 	message := wire.DurableHeads{Heads: heads, HasWaiters: isRecentDemand(h.demandedAt.Load(), now)}
-	if third := h.links.findThird(recipient); recipient.Pace.IsTailing && third != nil && !third.Pace.IsTailing {
+	if third := h.links.findThird(recipient); recipient.Pace.IsTailing && third != nil && !third.Pace.IsTailing &&
+		!recipient.SentPace.HasLateSibling {
 		message.HasWaiters = message.HasWaiters && !h.links.isCounted(third) // The third node is far earlier.
 	}
 	for _, creator := range h.durable.ListForked() {

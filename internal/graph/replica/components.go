@@ -57,7 +57,7 @@ func (r *Replica) createTicker() {
 		receiver: &receiver{
 			loop: loop, store: r.options.Store, links: r.links, peers: &r.peers, pacing: &r.pacing, table: r.table,
 			registry: r.registry, quotas: r.quotas, quorum: r.quorum, ingester: r.ingester, forks: r.forks,
-			fetcher: r.fetcher, server: r.server, maintainer: r.maintainer, hashes: r.hashes,
+			fetcher: r.fetcher, server: r.server, maintainer: r.maintainer, hashes: r.hashes, tailer: &r.tailer,
 			onMessage: func() { r.hasChanged = true },
 		},
 		sender: &sender{

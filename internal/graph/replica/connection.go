@@ -48,6 +48,8 @@ type connection struct {
 	expectsTick bool   // the last Tick sent has announced another
 	// tailingFailedAt is when a tailing fetch from the neighbor was last found idle.
 	tailingFailedAt time.Time
+	// isToldOfLateSibling is the wire.Pace.HasLateSibling that is due to the neighbor.
+	isToldOfLateSibling bool
 
 	// pendingSequence ends the ranges of the neighbor's organization that the gate held when the link opened. It is 0
 	// once they have left the gate.

@@ -22,8 +22,8 @@ const (
 	// delayWindow is the time constant of the processing delay.
 	delayWindow    = 2 * time.Second
 	maxStallWeight = 1.0 / 8
-	// One stall adds at most 16 ms to the recent delay.
-	recentDelayWindow, maxRecentStall = 600 * time.Millisecond, 100 * time.Millisecond
+	// maxSustainedSample keeps the weight of one stall in the sustained delay within 10 ms.
+	maxSustainedSample = 80 * time.Millisecond
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
 	unloadedDelay = 8 * time.Millisecond
 )
@@ -37,8 +37,8 @@ type pacing struct {
 	meshRate                   uint64        // of ranges per second
 	workDuration               time.Duration // of a tick, smoothed
 	endedAt                    time.Time
-	// recentDelay is the processing delay over recentDelayWindow.
-	recentDelay time.Duration
+	// sustainedDelay is processingDelay with each sample capped. It rises only while most ticks are late or long.
+	sustainedDelay time.Duration
 
 	// processingDelay is the mean time from when a tick is due until it ends, without its wait for the siblings.
 	// The mean is weighted by time, so a stall counts for all the ranges that it delays.
@@ -121,10 +121,8 @@ func (p *pacing) yieldUnlessBusy() {
 // isSlow reports that the node is short of CPU time, and that its ticks are already late.
 func (p *pacing) isSlow() bool { return p.getDelay() >= p.baseInterval }
 
-// isShortOfTime reports that several recent ticks were late or long, or that one took nearly half a second.
-func (p *pacing) isShortOfTime() bool {
-	return p.recentDelay >= tailingDelay || p.getDelay() >= 2*tailingDelay
-}
+// isShortOfTime ignores rare stalls, however long: tailing saves CPU time, which does not shorten them.
+func (p *pacing) isShortOfTime() bool { return p.sustainedDelay >= tailingDelay }
 
 func (p *pacing) getInterval() time.Duration {
 	if p.isTailing.Load() {
@@ -145,12 +143,12 @@ func (p *pacing) recordTick(lateness, work time.Duration, rangeCount uint64, now
 
 	delay, sample := p.getDelay(), min(lateness+work, delayWindow/4)
 	weight := min(now.Sub(p.endedAt).Abs(), delayWindow).Seconds() / delayWindow.Seconds()
+	sustainedWeight := min(weight, maxStallWeight)
+	p.sustainedDelay += time.Duration(sustainedWeight * float64(min(sample, maxSustainedSample)-p.sustainedDelay))
 	if sample > delay {
 		// One pause must not pass for a slow machine, whose repairs are deferred.
 		weight = min(weight, maxStallWeight)
 	}
-	recentWeight := min(now.Sub(p.endedAt).Abs(), maxRecentStall).Seconds() / recentDelayWindow.Seconds()
-	p.recentDelay += time.Duration(recentWeight * float64(min(sample, maxRecentStall)-p.recentDelay))
 	p.endedAt = now
 	p.processingDelay.Store(int64(delay + time.Duration(weight*float64(sample-delay))))
 }

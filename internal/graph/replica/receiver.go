@@ -36,6 +36,7 @@ type receiver struct {
 	links      *linkSet
 	peers      *peerSet
 	pacing     *pacing
+	tailer     *tailer
 	table      *routing.Table
 	registry   *membership.Registry
 	quotas     *quota.Ledger
@@ -147,6 +148,9 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		if message.IsTailing != sender.isTailing() {
 			sender.nextAdvertisement = time.Time{}
 		}
+		if message.HasLateSibling && !sender.pace.received.HasLateSibling {
+			r.loop.Post(func() { r.tailer.leaveLateSource(sender, r.loop.Now()) }) // A later message may revoke it.
+		}
 		sender.pace.received = *message
 	case *wire.Balances:
 		r.handleBalances(sender, message)
@@ -168,6 +172,7 @@ func (r *receiver) handleMessage(sender *connection, message wire.Message, now t
 		r.server.HandleCut(sender.link, message)
 	case *wire.FetchTail:
 		r.server.HandleTail(sender.link, message)
+		startRound(r.server, r.quorum, sender) // A node that is late must not wait for this one's next fsync.
 	case *wire.FetchBoundary:
 		sender.source.HandleBoundary(message)
 	case *wire.FetchCancel:

@@ -51,6 +51,7 @@ func (s *sender) sendToLinks(isSiblings bool, tick *tickState, now time.Time) (i
 		s.pacing.yieldUnlessBusy()
 		isBusy = s.queueMessages(open, now) || isBusy
 		if tick != nil {
+			s.reportLateSibling(open, tick, now)
 			s.sendTick(open, tick, now)
 		}
 		open.flush()

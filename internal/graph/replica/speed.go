@@ -174,7 +174,8 @@ func (p *pacing) sendPace(recipient *connection) {
 	current, interval := wire.Pace{RangeRate: p.speed.rangeRate}, p.tickInterval
 	if recipient.neighbor.IsSibling() {
 		interval = p.getOwnInterval() // Siblings would otherwise keep each other at an interval that none needs.
-		current.DelayMilliseconds = uint64(min(p.getDelay().Milliseconds(), wire.MaxTickMilliseconds))
+		current.DelayMilliseconds = uint64(p.sustainedDelay.Milliseconds())
+		current.HasLateSibling = recipient.isToldOfLateSibling
 	}
 	current.IsTailing = p.isTailing.Load()
 	current.TickMilliseconds = uint64(min(interval.Milliseconds(), wire.MaxTickMilliseconds))

@@ -61,6 +61,9 @@ type CatchUpStatus struct {
 	// RemainingBlocks is the largest lag behind any neighbor.
 	RemainingBlocks uint64
 	BlocksPerSecond float64
+	// IsTailing means that the node is short of CPU time, and takes all blocks from TailedSibling.
+	IsTailing     bool
+	TailedSibling network.Peer
 }
 
 // CreatorStatus describes what the node knows of one member's chain.
@@ -211,6 +214,7 @@ func (s *statusReporter) describeLinks() []LinkStatus {
 
 func (s *statusReporter) describeCatchUp(current, previous *Status) (catchUp CatchUpStatus) {
 	catchUp.Source, catchUp.Active = s.fetcher.FindActiveSource()
+	catchUp.TailedSibling, catchUp.IsTailing = s.fetcher.FindTailedSibling()
 	if previous != nil && current.takenAt.After(previous.takenAt) {
 		const smoothing = 0.1
 		blockCount := current.Counters.CommittedBlocks - previous.Counters.CommittedBlocks

@@ -71,8 +71,9 @@ func (r *Replica) runMaintenance(now time.Time) {
 	fetches := r.fetcher.DescribeFetches()
 	r.table.Backlog.SetFetches(fetches)
 	r.table.OwnDelay.Set(r.pacing.getRouteDelay(), isLagging)
+	r.table.OwnDelay.SetTransient(!r.pacing.isShortOfTime())
 	isLoaded := r.ticker.isContinuous || r.table.Backlog.IsLiveSuspended()
-	r.tailer.update(isLoaded, r.ingester.isPaused(), now)
+	r.tailer.update(isLoaded, r.ingester.isPaused(), &r.ticker.tickState, now)
 	r.table.SelectParents(now)
 	r.pacing.update(r.links.open, r.table, now)
 	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/protocol"
 	"github.com/salvora/blocklace/internal/graph/catchup"
+	"github.com/salvora/blocklace/internal/graph/quorum"
 	"github.com/salvora/blocklace/internal/graph/routing"
 )
 
@@ -13,15 +15,20 @@ import (
 // it verifies like any other. It has no subscriptions or subscribers meanwhile, leaves the organization's ticks, and its
 // links fall quiet. See journal/tailing.md.
 const (
-	// A node starts at a processing delay of tailingDelay, and always stops below minRecoveredDelay.
+	// A node starts at a sustained delay of tailingDelay, and always stops below a processing delay of minRecoveredDelay.
 	tailingDelay, minRecoveredDelay = 25 * time.Millisecond, 6 * time.Millisecond
+	// secondTailingDelay applies if a sibling is tailing. Each stall of the third node then delays the organization.
+	secondTailingDelay = 35 * time.Millisecond
+	// resumedDelay is the least sustained delay of a node that stops. It relapses quickly, and is no sibling's source yet.
+	resumedDelay = 20 * time.Millisecond
+	// maxSourceLateness is by how much a source's frames may be overdue at the third node.
+	maxSourceLateness = 25 * time.Millisecond
 	// tailingTickInterval concerns only maintenance and the peers' messages. A pack is handled when it arrives.
 	tailingTickInterval = 100 * time.Millisecond
-	// The time between two packs is the processing delay, within these bounds.
-	minRoundInterval, maxRoundInterval = 15 * time.Millisecond, 400 * time.Millisecond
-	// A source is at first slownessFactor times faster than the node. Tailing alone shortens a delay by less, so three slow
-	// nodes do not take turns, which is worse than if all take ranges.
-	slownessFactor = 3
+	// The time between two packs is the sustained delay, and at least minRoundInterval.
+	minRoundInterval = 15 * time.Millisecond
+	// A source is at first slownessFactor times faster than the node. If three slow nodes took turns, all would be later.
+	slownessFactor = 2
 	// The node's delay does not show whether it could afford ranges again, so it tries. If it relapses within
 	// relapsePeriod, it waits twice as long before the next attempt.
 	minTailingDuration, maxTailingDuration = 2 * time.Second, 64 * time.Second
@@ -48,11 +55,10 @@ type tailer struct {
 }
 
 // update runs with each maintenance. mayStart needs blocks that arrive continuously. isPaused means that none is stored.
-func (t *tailer) update(mayStart, isPaused bool, now time.Time) {
-	delay := t.pacing.getDelay()
-	interval := min(max(delay, minRoundInterval), maxRoundInterval)
-	source := t.source
-	if source != nil && t.fetcher.GetTailIdleTime(now) > sourceTimeout+2*interval+source.link.RoundTrip() {
+func (t *tailer) update(mayStart, isPaused bool, tick *tickState, now time.Time) {
+	delay, interval, source := t.pacing.sustainedDelay, t.getRoundInterval(), t.source
+	if source != nil && !tick.followsStall() &&
+		t.fetcher.GetTailIdleTime(now) > sourceTimeout+2*interval+source.link.RoundTrip() {
 		source.tailingFailedAt = now
 	}
 	switch {
@@ -63,21 +69,64 @@ func (t *tailer) update(mayStart, isPaused bool, now time.Time) {
 	case isPaused || !t.fetcher.MayTail(): // A paused node still takes the own ranges.
 		source = nil
 	case source == nil:
-		source = t.selectSource(max(delay, t.pacing.recentDelay)/slownessFactor, now)
-	case delay < computeRecoveredDelay(source) && now.Sub(t.startedAt).Abs() >= t.minDuration:
+		if delay >= secondTailingDelay || !slices.ContainsFunc(t.links.open, (*connection).isTailingSibling) {
+			source = t.selectSource(delay/slownessFactor, now)
+		}
+	case t.pacing.getDelay() < computeRecoveredDelay(source) && now.Sub(t.startedAt).Abs() >= t.minDuration:
 		source = nil
-	case !source.mayBeTailed(max(delay*2/3, tailingDelay*3/2), now):
+	case !source.mayBeTailed(source.getDelayLimit(), now):
 		source = t.selectSource(tailingDelay, now)
 	}
 	if source != t.source {
 		t.setSource(source, now)
 	}
-	if source == nil {
-		t.fetcher.Tail(nil, 0)
-	} else {
+	if source != nil {
 		t.fetcher.Tail(source.source, interval)
 	}
 }
+
+func (t *tailer) getRoundInterval() time.Duration {
+	return max(t.pacing.sustainedDelay, minRoundInterval)
+}
+
+// leaveLateSource follows a sibling's report that the third node is late. While a source stalls, that sibling would
+// otherwise be the only holder of new blocks, and no node of the organization could expose them.
+func (t *tailer) leaveLateSource(reporter *connection, now time.Time) {
+	if t.source != nil && t.source != reporter && reporter.pace.received.HasLateSibling &&
+		reporter.mayBeTailed(maxSustainedSample, now) {
+		t.source = reporter
+		t.fetcher.Tail(reporter.source, t.getRoundInterval())
+		t.fetcher.Advance(now)
+	}
+}
+
+// reportLateSibling tells a tailing sibling when the third node's frames become overdue, and when they resume.
+func (s *sender) reportLateSibling(recipient *connection, tick *tickState, now time.Time) {
+	if !recipient.neighbor.IsSibling() || tick.followsStall() {
+		return
+	}
+	isLate := recipient.isTailing() && slices.ContainsFunc(s.links.open, func(third *connection) bool {
+		return third != recipient && third.neighbor.IsSibling() && !third.isTailing() &&
+			third.neighbor.MeasureLateness(now) >= maxSourceLateness
+	})
+	if isLate != recipient.isToldOfLateSibling {
+		recipient.isToldOfLateSibling = isLate
+		s.pacing.sendPace(recipient)
+	}
+}
+
+// followsStall reports that the tick may precede frames which have reached the machine meanwhile.
+func (s *tickState) followsStall() bool { return s.lateness >= maxSourceLateness/2 }
+
+// getDelayLimit returns the delay up to which a source is kept.
+func (c *connection) getDelayLimit() time.Duration {
+	if c.pace.received.HasLateSibling {
+		return maxSustainedSample
+	}
+	return tailingDelay * 3 / 2
+}
+
+func (c *connection) isTailingSibling() bool { return c.neighbor.IsSibling() && c.isTailing() }
 
 // computeRecoveredDelay allows for a large network, whose maintenance takes long on a healthy machine too.
 func computeRecoveredDelay(source *connection) time.Duration {
@@ -99,7 +148,8 @@ func (t *tailer) setSource(source *connection, now time.Time) {
 	switch {
 	case source == nil:
 		t.logger.Info("the node takes ranges again", "processing_delay", t.pacing.getDelay())
-		t.stoppedAt = now
+		t.stoppedAt, t.pacing.sustainedDelay = now, max(t.pacing.sustainedDelay, resumedDelay)
+		t.fetcher.Tail(nil, 0)
 	case t.source == nil:
 		t.logger.Info("the node is short of CPU time, and takes packs from a sibling",
 			"processing_delay", t.pacing.getDelay(), "sibling", source.link.Peer().NodeIndex)
@@ -130,11 +180,16 @@ func (c *connection) getReportedDelay() time.Duration {
 	return time.Duration(c.pace.received.DelayMilliseconds) * time.Millisecond
 }
 
-// startRounds serves the siblings that tail this node. Each round's heads let the sibling expose it at once.
+// startRounds serves the siblings that tail this node.
 func (r *Replica) startRounds() {
 	for _, open := range r.links.open {
-		if open.neighbor.IsSibling() && r.server.StartRound(open.link) {
-			r.quorum.PushHeads(open.quorum)
-		}
+		startRound(r.server, r.quorum, open)
+	}
+}
+
+// startRound also sends the round's heads, which let the sibling expose it at once.
+func startRound(server *catchup.Server, tracker *quorum.Tracker, recipient *connection) {
+	if recipient.neighbor.IsSibling() && server.StartRound(recipient.link) {
+		tracker.PushHeads(recipient.quorum)
 	}
 }

@@ -15,8 +15,7 @@ func (m *mesh) startStalls(n *node) (stop func()) {
 	isStopped := false
 	m.Repeat(80*time.Millisecond, func() {
 		if !isStopped {
-			n.loop.SetPaused(true)
-			m.Schedule(60*time.Millisecond, func() { n.loop.SetPaused(false) })
+			m.pause(n, 60*time.Millisecond)
 		}
 	})
 	return func() { isStopped = true }
@@ -49,8 +48,8 @@ func startTailing(t *testing.T) (m *mesh, slow *node, stopStalls func()) {
 	slow = m.getNode(0, 2)
 	m.runSteadyLoad(2*time.Second, slow)
 	stopStalls = m.startStalls(slow)
-	if m.runSteadyLoad(time.Second, slow); slow.tailer.source == nil {
-		t.Fatalf("the node does not tail after a second of stalls; its delay is %v", slow.GetProcessingDelay())
+	if m.runSteadyLoad(2*time.Second, slow); slow.tailer.source == nil {
+		t.Fatalf("the node does not tail after 2 s of stalls; its delay is %v", slow.GetProcessingDelay())
 	}
 	return m, slow, stopStalls
 }
@@ -93,6 +92,44 @@ func TestStallingNodeTailsASiblingAndReturns(t *testing.T) {
 		t.Errorf("after the stalls, a block took %v and IsLiveSuspended is %t", lag, slow.table.Backlog.IsLiveSuspended())
 	}
 	m.expectConvergence(time.Second)
+}
+
+// pause stops a node for duration, from now.
+func (m *mesh) pause(n *node, duration time.Duration) {
+	n.loop.SetPaused(true)
+	m.Schedule(duration, func() { n.loop.SetPaused(false) })
+}
+
+func TestStallOfTheSourceLeavesTheOrganizationTwoHolders(t *testing.T) {
+	m, slow, _ := startTailing(t)
+	m.runSteadyLoad(time.Second, slow)
+	for range 2 {
+		index := slow.tailer.source.link.Peer().NodeIndex
+		m.pause(m.getNode(0, index), 400*time.Millisecond)
+		if lag := m.runSteadyLoad(time.Second, m.getNode(0, 1-index)); lag > 260*time.Millisecond {
+			t.Errorf("a block lacked a second holder for %v while node %d stalled", lag, index)
+		}
+		if status := slow.Status().CatchUp; !status.IsTailing || status.TailedSibling.NodeIndex != 1-index {
+			t.Fatalf("the status is %+v, expected tailing of node %d", status, 1-index)
+		}
+	}
+}
+
+func TestSingleStallCostsANodeNoRole(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 5, 2)
+	stalled := m.getNode(0, 2)
+	m.runSteadyLoad(4*time.Second, stalled)
+	m.pause(stalled, 500*time.Millisecond)
+	if m.runSteadyLoad(700*time.Millisecond, stalled); stalled.tailer.source != nil {
+		t.Error("the node tails after one stall")
+	}
+	for index := range 2 {
+		m.pause(m.getNode(0, index), 400*time.Millisecond)
+		if lag := m.runSteadyLoad(500*time.Millisecond, stalled); lag > 140*time.Millisecond {
+			t.Errorf("a block took %v while node %d stalled", lag, index)
+		}
+	}
 }
 
 func TestTailingNodeLeavesASourceThatFails(t *testing.T) {
@@ -212,8 +249,8 @@ func TestPacksGrowWhileATailingNodeStoresNone(t *testing.T) {
 func TestEmptyTickAfterAStallDoesNotEndContinuousTicks(t *testing.T) {
 	const interval, elapsed = 20 * time.Millisecond, 120 * time.Millisecond
 	for _, lateness := range []time.Duration{0, elapsed - interval} {
-		ticks := ticker{pacing: &pacing{}, rangesAt: time.Unix(1, 0), lateness: lateness}
-		ticks.isContinuous = true
+		ticks := ticker{pacing: &pacing{}, rangesAt: time.Unix(1, 0)}
+		ticks.isContinuous, ticks.lateness = true, lateness
 		if ticks.recordActivity(false, interval, ticks.rangesAt.Add(elapsed)); ticks.isContinuous != (lateness > 0) {
 			t.Errorf("isContinuous is %t after a tick that was %v late", ticks.isContinuous, lateness)
 		}

@@ -39,6 +39,8 @@ type tickState struct {
 	number uint64
 	// isContinuous means that the next tick follows whether or not a frame arrives.
 	isContinuous bool
+	// lateness is how long after it was due the tick started.
+	lateness time.Duration
 }
 
 // ticker decides when the phases of a tick run.
@@ -62,8 +64,6 @@ type ticker struct {
 	startedAt, idleSince time.Time
 	// cancelSyncWait is nil unless a step waits for an fsync.
 	cancelSyncWait func()
-	// lateness is how long after it was due the current tick started.
-	lateness time.Duration
 	// isWaiting is set between the phases, and cancelSiblingTimeout valid.
 	isWaiting            bool
 	cancelSiblingTimeout func()

@@ -70,7 +70,7 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		if neighbor.isSibling && neighbor.queue.isForming(now) {
 			queuedSiblingCount++
 		}
-		if neighbor.measureLateness(now) > 0 {
+		if neighbor.MeasureLateness(now) > 0 {
 			lateBalance++
 		} else if neighbor.IsTicking() {
 			lateBalance--
@@ -82,11 +82,11 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		t.SelectParents(now) // The subscriptions would otherwise fill the queues until the next maintenance.
 	}
 	// Repeated ranges would only lengthen the queues of congested links, or of a slow node.
-	isCongested := lateBalance > 1 || t.Congestion.isQueueForming(now) || t.OwnDelay.IsReadingLate()
+	isCongested := lateBalance > 1 || t.Congestion.isQueueForming(now) || t.OwnDelay.getSustained() > 0
 	hasHedges := false
 	for _, neighbor := range t.neighbors {
 		frames := &neighbor.frames
-		frames.lateness = neighbor.measureLateness(now)
+		frames.lateness = neighbor.MeasureLateness(now)
 		if !neighbor.isSilent && (isCongested || !neighbor.isHedged() && isLate) {
 			frames.lateness = 0
 		}
@@ -177,7 +177,8 @@ func (n *Neighbor) recordFailover(now time.Time) {
 	}
 }
 
-func (n *Neighbor) measureLateness(now time.Time) time.Duration {
+// MeasureLateness returns by how much the announced frame is overdue, or 0 below minLateness.
+func (n *Neighbor) MeasureLateness(now time.Time) time.Duration {
 	if lateness := now.Sub(n.frames.dueAt); n.IsTicking() && lateness >= minLateness {
 		return lateness
 	}

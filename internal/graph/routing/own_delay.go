@@ -23,7 +23,9 @@ const (
 // OwnDelay tracks how much the node itself delays ranges, and derives the penalty that it adds to its distances.
 type OwnDelay struct {
 	// milliseconds is the delay that this node adds beyond an unloaded one.
-	milliseconds         int
+	milliseconds int
+	// isTransient means that milliseconds comes from a few stalls. The node has CPU time to spare between them.
+	isTransient          bool
 	isLagging, isTailing bool
 	stalls               stallMeter
 	unreadAt             time.Time
@@ -46,6 +48,18 @@ func (d *OwnDelay) Set(delay time.Duration, isLagging bool) {
 	d.isLagging = isLagging
 }
 
+// SetTransient reports that the delay comes from a few stalls, and not from a shortage of CPU time.
+func (d *OwnDelay) SetTransient(isTransient bool) { d.isTransient = isTransient }
+
+// getSustained returns milliseconds unless they are transient. A node that gave up its routes, second copies and hedges
+// after a stall would have no second path during the next stall of a sibling.
+func (d *OwnDelay) getSustained() int {
+	if d.isTransient {
+		return 0
+	}
+	return d.milliseconds
+}
+
 // RecordUnread reports that the node has left a sibling's messages unread.
 func (d *OwnDelay) RecordUnread(now time.Time) { d.unreadAt = now }
 
@@ -60,7 +74,7 @@ func (d *OwnDelay) getPenalty() int {
 	if d.isLagging {
 		return maxDelayPenalty + laggingPenalty
 	}
-	return min(max(d.milliseconds, d.stalls.penalty), maxDelayPenalty)
+	return min(max(d.getSustained(), d.stalls.penalty), maxDelayPenalty)
 }
 
 // updatePenalties reports whether either penalty has changed since the last call.

@@ -30,7 +30,7 @@ func computeSingleEntryPeriod(previous, age time.Duration) time.Duration {
 const singleCopyDelay = 40
 
 func (t *Table) canCarryTwoCopies(now time.Time) bool {
-	return !t.OwnDelay.isLagging && t.OwnDelay.milliseconds < singleCopyDelay &&
+	return !t.OwnDelay.isLagging && t.OwnDelay.getSustained() < singleCopyDelay &&
 		now.Sub(t.Backlog.backlogSeenAt).Abs() >= singleEntryAfterBacklog &&
 		now.Sub(t.Congestion.lateLinksAt).Abs() >= t.Congestion.singleEntryPeriod &&
 		now.Sub(t.Congestion.congestedAt).Abs() >= singleEntryAfterCongestion

@@ -104,6 +104,10 @@ func TestSlowNodeTakesOneCopy(t *testing.T) {
 	f.addNeighbor("second", network.Peer{Member: selfID, NodeIndex: 2}, 60)
 	f.expectSubscriptions("first", "second")
 	f.OwnDelay.Set(singleCopyDelay*time.Millisecond, false)
+	f.OwnDelay.SetTransient(true)
+	f.SelectParents(f.now)
+	f.expectSubscriptions("first", "second")
+	f.OwnDelay.SetTransient(false)
 	f.SelectParents(f.now)
 	f.expectSubscriptions("first")
 }

@@ -260,6 +260,7 @@ func (m *Pace) code(c *codec) {
 	c.CodeInteger(&m.RangeRate)
 	c.CodeBounded(&m.DelayMilliseconds, MaxTickMilliseconds, "processing delay")
 	c.CodeBool(&m.IsTailing)
+	c.CodeBool(&m.HasLateSibling)
 }
 
 func (m *Clock) code(c *codec) {

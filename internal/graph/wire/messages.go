@@ -126,10 +126,12 @@ type Pace struct {
 	TickMilliseconds uint64
 	// RangeRate is the number of ranges per second that the sender could verify singly.
 	RangeRate uint64
-	// DelayMilliseconds tells a sibling the sender's processing delay. It is zero on links to other organizations.
+	// DelayMilliseconds tells a sibling the sender's sustained delay. It is zero on links to other organizations.
 	DelayMilliseconds uint64
 	// IsTailing says that the sender takes all blocks from one of its siblings, and wants few frames.
 	IsTailing bool
+	// HasLateSibling tells a tailing sibling that the frames of the third node are overdue.
+	HasLateSibling bool
 }
 
 // Clock accompanies an advertisement or a Tick to a peer, or follows a Pack.

@@ -167,6 +167,8 @@ func (e emitter) collectGraph(s *Snapshot) {
 		"Blocks that the running catch-up still has to fetch.",
 		float64(status.CatchUp.RemainingBlocks),
 	)
+	e.emitFlag("tailing", "1 while the node is short of CPU time, and takes all blocks from a sibling.",
+		status.CatchUp.IsTailing)
 	e.emitGauge("pending_bytes", "Verified ranges that wait for a predecessor.", float64(status.PendingBytes))
 	e.emitGauge(
 		"damaged_ranges",
