@@ -66,20 +66,21 @@ func (s *Store) appendGroup(group []*block.HashedRange, now time.Time, endsSegme
 	if endsSegment {
 		headers[len(group)-1].flags |= flagSegmentEnd
 	}
-	s.commitGroup(group, headers, blockCount >= bulkGroupBlockCount)
+	s.commitGroup(group, headers, int(groupBytes), blockCount >= bulkGroupBlockCount)
 	if endsSegment {
 		return s.rotateSegment()
 	}
 	return nil
 }
 
-func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, isBulk bool) {
+func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, groupBytes int, isBulk bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	active := s.active
 	if active.size == fileHeaderBytes {
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
+	s.buffer = slices.Grow(s.buffer, groupBytes) // Growth in steps would touch five times the memory.
 	s.versions[committedLevel]++
 	s.lastStoredAt = headers[0].storedAt
 	active.hasBulkGroup = active.hasBulkGroup || isBulk

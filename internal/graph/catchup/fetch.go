@@ -218,8 +218,13 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		current.resolution == nil && !isOverdrawn && current.missedAt.Before(current.packs[0].seenAt) {
 		current.queuedAt = now
 	}
-	// Each job has one pack waiting. More would only pile up in decoded form.
-	for ; current.startedCount < min(len(current.packs), 2*f.options.JobLimit); current.startedCount++ {
+	// Each job has one pack waiting. More would only pile up in decoded form. On a slow node, even that one would take
+	// half of the core from the commit of its predecessor.
+	startLimit := 2 * f.options.JobLimit
+	if f.options.Table.OwnDelay.IsReadingLate() {
+		startLimit--
+	}
+	for ; current.startedCount < min(len(current.packs), startLimit); current.startedCount++ {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
@@ -300,7 +305,9 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	}
 	if err == nil && len(group) > 0 {
 		var relayable []byte
-		if !received.isDivided && slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
+		// A slow node spares its memory: the third node takes the pack from the same sibling.
+		isPassedOn := !source.neighbor.IsSibling() || !f.options.Table.OwnDelay.IsReadingLate() || f.needsChain()
+		if isPassedOn && !received.isDivided && slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
 			relayable = received.data
 		}
 		for _, signed := range group {
@@ -380,7 +387,7 @@ func (f *Fetcher) addCredit(source *Source, credit int64) *wire.FetchCredit {
 	}
 	packBytes := current.window / packCount
 	if f.options.Table.OwnDelay.IsReadingLate() {
-		packBytes = max(packBytes, min(2*current.window, slowNodePackBytes))
+		packBytes = max(current.window/2, min(2*current.window, slowNodePackBytes))
 	}
 	return &wire.FetchCredit{
 		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(packBytes),
@@ -392,6 +399,9 @@ func (f *Fetcher) addCredit(source *Source, credit int64) *wire.FetchCredit {
 func (f *Fetcher) computeWindow(source *Source, packBytes int64, now time.Time) int64 {
 	current := source.fetch
 	limit := min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)
+	if f.options.Table.OwnDelay.IsReadingLate() {
+		limit = maxInitialWindowBytes // Further packs would only wait, in memory that is slow to touch.
+	}
 	// A low rate without a queue is a busy source's, and smaller packs would lower it further.
 	if source.neighbor.GetBulkDelay() <= routing.MaxQueueDelay/2 {
 		return min(current.window+packBytes, limit)

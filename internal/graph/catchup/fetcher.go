@@ -64,6 +64,8 @@ type Host interface {
 	BarredDigest() block.Hash
 	// IsPublishing reports that the node leads its organization's own chain.
 	IsPublishing() bool
+	// HasFasterSibling reports that the node is slow, and a sibling is not.
+	HasFasterSibling() bool
 	// RecordPack reports a verified pack, whether or not it is new.
 	RecordPack(ranges []*block.HashedRange)
 	// DetectForks convicts the creators of ranges that are not stored and contradict the store.
@@ -292,8 +294,8 @@ func removeShortLeads(sources []*Source) []*Source {
 	return sources
 }
 
-// deferToSiblings reports whether the node waits for a sibling to take a backlog into the organization. The leader
-// waits longest, since it has the least CPU time and bandwidth to spare for passing it on.
+// deferToSiblings reports whether the node waits for a sibling to take a backlog into the organization. A slow node
+// waits longest, and then the leader, since they have the least CPU time and bandwidth to spare for passing it on.
 func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
 	if source.neighbor.IsSibling() || f.IsFetchingBacklog() {
 		return false
@@ -308,6 +310,9 @@ func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
 	}
 	if f.deferredAt.IsZero() {
 		f.deferredAt = now
+	}
+	if lead >= backlogBlockCount && f.options.Host.HasFasterSibling() {
+		return now.Sub(f.deferredAt).Abs() < 2*hedgeInterval
 	}
 	if f.options.Host.IsPublishing() {
 		return now.Sub(f.deferredAt).Abs() < hedgeInterval

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -28,21 +29,36 @@ type relayedPack struct {
 	rangeCount int
 	data       []byte
 	addedAt    time.Time
+	// takenCount counts the siblings' responses that have selected it.
+	takenCount int
 }
 
 func (c *relayCache) add(added relayedPack) {
 	c.mutex.Lock()
 	c.packs, c.byteCount = append(c.packs, added), c.byteCount+len(added.data)
 	c.mutex.Unlock()
-	c.evict(added.addedAt)
+	c.evict(added.addedAt, false)
 }
 
-func (c *relayCache) evict(now time.Time) {
+// evict with dropsTaken also drops the packs that both siblings have.
+func (c *relayCache) evict(now time.Time, dropsTaken bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.packs) > 0 && (c.byteCount > maxRelayCacheBytes || now.Sub(c.packs[0].addedAt) > relayRetention) {
+	for len(c.packs) > 0 && (c.byteCount > maxRelayCacheBytes || now.Sub(c.packs[0].addedAt) > relayRetention ||
+		dropsTaken && c.packs[0].takenCount >= network.NodeCount-1) {
 		c.byteCount -= len(c.packs[0].data)
 		c.packs[0], c.packs = relayedPack{}, c.packs[1:]
+	}
+}
+
+// markTaken reports that a sibling gets the pack of the group at position.
+func (c *relayCache) markTaken(position blockstore.GroupPosition) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.packs {
+		if c.packs[index].position == position {
+			c.packs[index].takenCount++
+		}
 	}
 }
 

@@ -87,7 +87,9 @@ func (s *Server) selectParts(
 			}
 			cached := s.relayed.find(group)
 			if isFirst {
-				isFirst, relayed = false, cached
+				if isFirst, relayed = false, cached; cached != nil && !current.request.IsMainOnly {
+					s.relayed.markTaken(group.Position)
+				}
 			} else if relayed != nil || cached != nil {
 				return false
 			}

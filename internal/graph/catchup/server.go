@@ -85,11 +85,11 @@ func (s *Server) GetClock() uint64 {
 // to append all of its rangeCount ranges, untrimmed, as the group at position.
 func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, data []byte) {
 	s.lastPackAt = s.loop.Now()
-	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
+	s.relayed.add(relayedPack{position: position, rangeCount: rangeCount, data: data, addedAt: s.lastPackAt})
 }
 
 // DiscardPacks drops the retained packs.
-func (s *Server) DiscardPacks() { s.relayed.evict(s.lastPackAt.Add(2 * relayRetention)) }
+func (s *Server) DiscardPacks() { s.relayed.evict(s.lastPackAt.Add(2*relayRetention), false) }
 
 // SetFetchingBacklog keeps the responses to siblings open while the node fetches a backlog for them.
 func (s *Server) SetFetchingBacklog(isFetching bool) { s.isFetchingBacklog = isFetching }
@@ -167,7 +167,8 @@ func (s *Server) find(link network.Link, fetchID uint64) *response {
 // reports whether a fetch is waiting for its link's queue to drain or for the log
 // to grow, in which case it must be called again soon.
 func (s *Server) Serve() (isWaiting bool) {
-	s.relayed.evict(s.loop.Now())
+	servesPeer := slices.ContainsFunc(s.responses, func(current *response) bool { return current.request.IsMainOnly })
+	s.relayed.evict(s.loop.Now(), !servesPeer)
 	isWaiting = s.serveAncestors()
 	for _, current := range slices.Clone(s.responses) {
 		isWaiting = s.advanceResponse(current) || isWaiting

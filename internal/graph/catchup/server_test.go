@@ -199,6 +199,17 @@ func TestRelayCacheIsBoundedBySizeAndAge(t *testing.T) {
 	}
 }
 
+func TestRelayCacheDropsAPackThatBothSiblingsHave(t *testing.T) {
+	s := newTestServer(t, members.ID, members.Roster.Settings())
+	s.receiveBacklogPack(t, extendLargeGroup(members.Members[0].NewChain())...)
+	for _, expectedCount := range []int{1, 0} {
+		s.startFetch(maxWindowBytes)
+		if s.RunFor(100 * time.Millisecond); len(s.relayed.packs) != expectedCount {
+			t.Fatalf("the cache holds %d packs, expected %d", len(s.relayed.packs), expectedCount)
+		}
+	}
+}
+
 func TestFetchOfAnotherOrganizationEndsAtTheFrontierOfItsRequest(t *testing.T) {
 	s, chain := newTestServer(t, members.ID, members.Roster.Settings()), members.Members[0].NewChain()
 	expected := [][]byte{s.receiveBacklogPack(t, extendLargeGroup(chain)...)}

@@ -49,6 +49,8 @@ type Verifier struct {
 	batches       sync.Pool // of *batch
 	// checkCount is the clock of keyTable.usedAt.
 	checkCount atomic.Uint64
+	// areBuildsPaused is the argument of PauseBuilds.
+	areBuildsPaused atomic.Bool
 
 	// mutex is held for reading while the tables' entries are in use.
 	mutex  sync.RWMutex
@@ -141,9 +143,12 @@ func (v *Verifier) verifyWithTables(checks []block.SignatureCheck) []bool {
 	return results
 }
 
+// PauseBuilds stops or resumes the building of tables. A table pays off only after hundreds of its key's signatures.
+func (v *Verifier) PauseBuilds(isPaused bool) { v.areBuildsPaused.Store(isPaused) }
+
 // countValidSignatures builds the tables that are due. It never waits for another goroutine's verification.
 func (v *Verifier) countValidSignatures(checks []block.SignatureCheck, results []bool) {
-	if !v.mutex.TryLock() {
+	if v.areBuildsPaused.Load() || !v.mutex.TryLock() {
 		return
 	}
 	defer v.mutex.Unlock()

@@ -26,7 +26,7 @@ func (r *Replica) createComponents() {
 	r.server = catchup.NewServer(loop, store, settings, r.options.PackJobLimit, logger)
 	packs := &packReceiver{
 		ingester: r.ingester, registry: r.registry, gate: r.gate, forks: r.forks, barred: &r.barred, server: r.server,
-		isStopped: r.isStopped,
+		tailer: &r.tailer, isStopped: r.isStopped,
 		onCommit: func() {
 			r.syncer.start()
 			r.trigger.Fire()

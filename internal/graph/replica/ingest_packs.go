@@ -14,6 +14,7 @@ import (
 // packReceiver implements catchup.Host.
 type packReceiver struct {
 	ingester  *ingester
+	tailer    *tailer
 	registry  *membership.Registry
 	gate      *causal.Gate
 	forks     *forkDetector
@@ -30,6 +31,8 @@ func (h *packReceiver) BarredDigest() block.Hash     { return h.barred.digest }
 func (h *packReceiver) IsPublishing() bool {
 	return h.ingester.loop.Now().Sub(h.ingester.publishedAt).Abs() < heartbeatInterval
 }
+
+func (h *packReceiver) HasFasterSibling() bool { return h.tailer.hasFasterSibling() }
 
 func (h *packReceiver) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
 

@@ -343,6 +343,21 @@ func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
 	m.expectConvergence(3 * time.Second)
 }
 
+func TestBacklogDoesNotEnterThroughASlowNode(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	m, lagging := resumeBehindBacklog(t, 10*time.Second)
+	slow := lagging[1]
+	slow.pacing.sustainedDelay = 2 * unloadedDelay
+	for range 100 {
+		m.RunFor(10 * time.Millisecond)
+		if source, isActive := slow.fetcher.FindActiveSource(); isActive && source.Member != slow.peer.Member {
+			t.Fatalf("the slow node fetches from %s", source)
+		}
+	}
+	m.expectConvergence(3 * time.Second)
+}
+
 func TestSiblingsTakeABacklogWhileItStillArrives(t *testing.T) {
 	testtool.SkipIfShort(t)
 	t.Parallel()

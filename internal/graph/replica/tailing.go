@@ -133,6 +133,15 @@ func computeRecoveredDelay(source *connection) time.Duration {
 	return min(max(source.getReportedDelay()*2, minRecoveredDelay), tailingDelay/2)
 }
 
+// hasFasterSibling needs less than isShortOfTime, since a partition leaves a node little to do.
+func (t *tailer) hasFasterSibling() bool {
+	delay := t.pacing.sustainedDelay
+	return delay >= unloadedDelay && slices.ContainsFunc(t.links.open, func(open *connection) bool {
+		return open.neighbor.IsSibling() && open.link.Version() >= protocol.V5 && !open.isTailing() &&
+			open.getReportedDelay() <= delay/slownessFactor
+	})
+}
+
 // selectSource returns the sibling that would deliver first, or nil if none has a delay within maxDelay.
 func (t *tailer) selectSource(maxDelay time.Duration, now time.Time) (best *connection) {
 	estimateTime := func(open *connection) time.Duration { return open.getReportedDelay() + open.link.RoundTrip()/2 }
