@@ -2,8 +2,8 @@ package ancestry
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -12,28 +12,29 @@ import (
 // maxReplyBytes ends a reply after the range that passes it, which bounds the work of one request.
 const maxReplyBytes = 512 << 10
 
-// maxArchiveMissCount bounds the requests to the object store for one reply, for which the other neighbors wait.
-const maxArchiveMissCount = 8
+// maxArchiveDuration bounds the requests to the object store for one reply, for which the other neighbors wait.
+const maxArchiveDuration = 800 * time.Millisecond
 
 // ReadChains returns the ranges that hold the blocks, and then their parents, up to depth ranges
 // for each block and maxRangeCount in all. It skips what view lacks or cannot read.
-func ReadChains(view blockstore.View, blocks []block.ID, depth uint64, maxRangeCount int) (ranges []block.Range) {
+func ReadChains(
+	view blockstore.View, blocks []block.ID, depth uint64, maxRangeCount int, getTime func() time.Time,
+) (ranges []block.Range) {
 	type rangeKey struct {
 		parent    block.ID
 		signature block.Signature
 	}
-	isSent, byteCount, missCount := map[rangeKey]bool{}, 0, 0
+	isSent, byteCount, startedAt := map[rangeKey]bool{}, 0, getTime()
 	for ; depth > 0 && len(blocks) > 0; depth-- {
 		var parents []block.ID
 		for _, id := range blocks {
 			if byteCount >= maxReplyBytes || len(ranges) == maxRangeCount {
 				return ranges
 			}
-			stored, err := view.WithoutArchiveRequests().ReadRange(id)
-			if errors.Is(err, blockstore.ErrArchiveUnavailable) && missCount < maxArchiveMissCount {
-				stored, err = view.ReadRange(id)
-				missCount++
+			if getTime().Sub(startedAt).Abs() > maxArchiveDuration {
+				view = view.WithoutArchiveRequests()
 			}
+			stored, err := view.ReadRange(id)
 			if err != nil {
 				continue
 			}

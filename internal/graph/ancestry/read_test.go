@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
-func TestReplyIsBoundedByTheArchivesRequestsAndNotByItsRanges(t *testing.T) {
+func TestReplyIsBoundedByTheArchivesTimeAndNotByItsRanges(t *testing.T) {
 	const rangeCount = 400
 	network := testnetwork.New(1, 1)
 	shared, chain := testgraph.NewArchive(network.Roster), network.Members[0].NewChain()
@@ -27,8 +27,10 @@ func TestReplyIsBoundedByTheArchivesRequestsAndNotByItsRanges(t *testing.T) {
 	store = testnetwork.Must(blockstore.Open(options))
 	defer store.Close()
 
+	getTime := func() time.Time { return time.UnixMilli(100 * int64(shared.Objects.CountGets())) }
 	read := func() int {
-		return len(ancestry.ReadChains(store.Committed(), []block.ID{chain.IDAt(100 * rangeCount)}, rangeCount, rangeCount))
+		blocks := []block.ID{chain.IDAt(100 * rangeCount)}
+		return len(ancestry.ReadChains(store.Committed(), blocks, rangeCount, rangeCount, getTime))
 	}
 	if first, second := read(), read(); first == 0 || second <= first || second == rangeCount {
 		t.Errorf("two replies have %d and %d of %d ranges, expected more but not all", first, second, rangeCount)

@@ -101,7 +101,9 @@ func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, er
 			if f.requestCount++; f.requestCount > 1000 {
 				return false, errors.New("the walk has made 1000 requests")
 			}
-			reply := ancestry.ReadChains(f.source.Store.Committed(), step.Missing, step.Depth, wire.MaxRestoredRangeCount)
+			reply := ancestry.ReadChains(
+				f.source.Store.Committed(), step.Missing, step.Depth, wire.MaxRestoredRangeCount, time.Now,
+			)
 			f.repliedRangeCount += len(reply)
 			err = resolver.AddReply(testnetwork.Must(ancestry.HashReply(reply)))
 		case len(step.Candidates) > 0:

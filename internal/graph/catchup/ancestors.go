@@ -231,7 +231,9 @@ func (s *Server) serveAncestors() (isWaiting bool) {
 	s.ancestorRequests = slices.Delete(s.ancestorRequests, index, index+1)
 	s.isReadingAncestors = true
 	s.loop.Offload(func() {
-		ranges := ancestry.ReadChains(s.view, request.message.Blocks, request.message.Depth, wire.MaxRestoredRangeCount)
+		ranges := ancestry.ReadChains(
+			s.view, request.message.Blocks, request.message.Depth, wire.MaxRestoredRangeCount, s.loop.Now,
+		)
 		wire.SendBulk(request.link, &wire.AncestorReply{FetchID: request.message.FetchID, Ranges: ranges})
 	}, func() {
 		s.isReadingAncestors = false
