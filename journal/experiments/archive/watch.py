@@ -1,4 +1,4 @@
-"""Usage: watch.py DIRECTORY. Prints when the nodes of a run become ready, and the size of their graphs and indexes."""
+"""Usage: watch.py DIRECTORY. Prints when the nodes become ready, the size of their graphs and indexes, and the CPU times."""
 
 import re
 import sys
@@ -25,6 +25,11 @@ def count_mib(directory: Path) -> int:
         return -1
 
 
+def read_cpu_seconds() -> list[int]:
+    """Returns the machine's user, nice, system, idle, iowait, irq, softirq and steal time."""
+    return [int(ticks) // 100 for ticks in Path("/proc/stat").read_text().split()[1:9]]
+
+
 def main() -> None:
     root = Path(sys.argv[1])
     while len(files := sorted(root.glob("lacebench-*/setup/organization-0/**/*node*.toml"))) < 3:
@@ -42,6 +47,7 @@ def main() -> None:
             nodes = sorted(root.glob("lacebench-*/data/node-0-*"))
             sizes = [f"{count_mib(node / 'graph')}+{count_mib(node / 'api/references')}" for node in nodes]
             print(f"{measured_at:.3f} MiB", *sizes, flush=True)
+            print(f"{measured_at:.3f} CPU", *read_cpu_seconds(), flush=True)
         time.sleep(0.025 if set(states) != {"ready"} else 0.25)
 
 
