@@ -1,4 +1,4 @@
-"""Usage: watch.py DIRECTORY. Prints when the nodes become ready, the size of their graphs and indexes, and the CPU times."""
+"""Usage: watch.py DIRECTORY. Prints when the nodes become ready, the size of their graphs, and the CPU times."""
 
 import re
 import sys
