@@ -9,10 +9,11 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// maxSearchedAnswers bounds the pairs of a record and a member in one query, which holds the index's mutex.
+// maxSearchedAnswers bounds the pairs of a record and a member in one query, and so its memory.
 const maxSearchedAnswers = 4 << 10
 
 // abandonSearchTimeout ends the search for other members' answers in an erasure that must not depend on them.
@@ -198,6 +199,7 @@ func (c *erasureCheck) findAnsweredUntagged(
 	answered, others := map[block.ID]*decision.Proposal{}, c.listOtherMembers()
 	for i := range lookups {
 		lookups[i] = newLookup(&row{proposal: lookups[i].row.proposal}, others...)
+		yield.ToPoller()
 	}
 	err := c.finder.runLookups(ctx, lookups)
 	for _, l := range lookups {

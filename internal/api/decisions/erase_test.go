@@ -149,29 +149,33 @@ func TestWorkOfAnErasureIsIndependentOfOtherMembers(t *testing.T) {
 }
 
 func TestErasureLooksUpOtherMembersOnlyWhileAnyOfThemMayAnswer(t *testing.T) {
-	for _, memberCount := range []int{10, 100} {
-		n := newWorld(t, memberCount).startNode()
+	for _, size := range []struct{ memberCount, blockCount int }{{10, 10}, {10, 100}, {100, 100}} {
+		n := newWorld(t, size.memberCount).startNode()
 		for _, chain := range n.chains[1:] {
-			for range memberCount {
+			for range size.blockCount {
 				chain.AppendHeader(block.Header{Tags: drawDecoyTag()})
 			}
 		}
-		n.stopTracker()
-		ids, disclosed := n.appendUntagged(1)
-		expectKeyCount := func(state string, expected int) {
+		n.stopTracker() // No stored state clears a record.
+		expectKeyCount := func(description string, erased *block.Disclosure, expected int) {
 			n.receive(n.chains...)
 			n.finder.keyCount.Store(0)
-			must(t, n.checkErasable(t.Context(), ids, func() error { return nil }))
+			must(t, n.checkErasable(t.Context(), []block.ID{erased.Block}, func() error { return nil }))
 			if count := int(n.finder.keyCount.Load()); count != expected {
-				t.Errorf("among %d members, a disclosed record that is %s takes %d keys, expected %d",
-					memberCount, state, count, expected)
+				t.Errorf("at the size %+v, %s takes %d keys, expected %d", size, description, count, expected)
 			}
 		}
-		const closingKeyCount = 3
-		expectKeyCount("open", closingKeyCount+2*(memberCount-1))
-		answer(n.chains[1], disclosed, block.VerdictApprove)
-		testnetwork.Must(n.decideOn(disclosed, block.VerdictCancel))
-		expectKeyCount("closed", closingKeyCount)
+		const closingKeyCount, answerKeyCount = 3, 2
+		_, disclosed := n.appendUntagged(1)
+		for name, erased := range map[string]*block.Disclosure{"disclosed record": disclosed, "proposal": n.propose(nil)} {
+			expectKeyCount("an open "+name, erased, closingKeyCount+answerKeyCount*(size.memberCount-1))
+			answer(n.chains[1], erased, block.VerdictApprove)
+			testnetwork.Must(n.decideOn(erased, block.VerdictCancel))
+			expectKeyCount("a closed "+name, erased, closingKeyCount)
+		}
+		ruled := n.propose(n.newRule(1, 1))
+		testnetwork.Must(n.decideOn(ruled, block.VerdictCancel))
+		expectKeyCount("a closed proposal with one party", ruled, closingKeyCount)
 	}
 }
 

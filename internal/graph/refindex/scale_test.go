@@ -1,7 +1,9 @@
 package refindex
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,6 +23,8 @@ import (
 type countingFS struct {
 	vfs.FS
 	readBytes, writtenBytes atomic.Int64
+	// onRead, unless it is nil, precedes each read.
+	onRead func()
 }
 
 type countingFile struct {
@@ -34,6 +38,9 @@ func (f *countingFS) Create(name string) (vfs.File, error) {
 }
 
 func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.owner.onRead != nil {
+		f.owner.onRead()
+	}
 	f.owner.readBytes.Add(int64(len(data)))
 	return f.File.ReadAt(data, offset)
 }
@@ -123,6 +130,65 @@ func TestWorkOfLookupsAndMergesIsLogarithmic(t *testing.T) {
 			t.Errorf("expected at most %d files, %d writes of each entry, 2 pages for each file, and 0.5 for an absent key",
 				size.maxFileCount, size.maxRewriteCount)
 		}
+	}
+}
+
+// listSyntheticKeys returns the keys of the first count entries, and their sorted sources.
+func listSyntheticKeys(count int) (keys []Key, sources []block.ID) {
+	for ordinal := range uint64(count) {
+		key, source := getSyntheticEntry(ordinal)
+		keys, sources = append(keys, key), append(sources, source)
+	}
+	slices.SortFunc(sources, block.ID.Compare)
+	return keys, sources
+}
+
+// stepContext calls onCheck in each call of Err, which a query makes before each hold of the mutex.
+type stepContext struct {
+	context.Context
+	onCheck func()
+}
+
+func (c stepContext) Err() error {
+	c.onCheck()
+	return c.Context.Err()
+}
+
+func TestLookupOfManyKeysHoldsTheMutexForBoundedSteps(t *testing.T) {
+	for _, keyCount := range []int{2 * maxStepKeys, 20 * maxStepKeys} {
+		index := openSyntheticIndex(t, simdisk.New(0).FS(), "index")
+		index.addFile(200_000, 0)
+		keys, expected := listSyntheticKeys(keyCount)
+		readCount, maxReadCount, end := 0, 0, index.table.active.getEnd()
+		index.disk.onRead = func() { readCount++; maxReadCount = max(maxReadCount, readCount) }
+		page := testnetwork.Must(index.FindTags(stepContext{t.Context(), func() {
+			if readCount > 0 { // This match follows the first step.
+				index.table.active.add(keys[keyCount-1], block.ID{Sequence: 1})
+			}
+			readCount = 0
+		}}, keys, Position{}))
+		if !slices.Equal(page.Sources, expected) || page.End.ordinal != end {
+			t.Errorf("%d keys have %d sources up to entry %d, expected one each up to %d",
+				keyCount, len(page.Sources), page.End.ordinal, end)
+		}
+		if maxReadCount > 2*maxStepKeys {
+			t.Errorf("a step for %d keys reads %d pages, expected at most %d", keyCount, maxReadCount, 2*maxStepKeys)
+		}
+	}
+}
+
+func TestLookupStartsAgainIfTheTableIsReplacedBetweenItsSteps(t *testing.T) {
+	index := openSyntheticIndex(t, simdisk.New(0).FS(), "index")
+	index.addFile(1000, 0)
+	keys, _ := listSyntheticKeys(2 * maxStepKeys)
+	checkCount := 0
+	page := testnetwork.Must(index.FindTags(stepContext{t.Context(), func() {
+		if checkCount++; checkCount == 2 {
+			index.discardCause = errors.New("replaced by the test")
+		}
+	}}, keys, Position{}))
+	if expected := testnetwork.Must(index.IndexLog(t.Context())); len(page.Sources) > 0 || page.End != expected {
+		t.Errorf("page has %d sources and ends at %v, expected the empty table's %v", len(page.Sources), page.End, expected)
 	}
 }
 
@@ -219,6 +285,18 @@ func BenchmarkSyntheticIndex(b *testing.B) {
 					index.expectFound(b, rand.Uint64N(index.table.getSavedCount()))
 				}
 			})
+			// These are the keys of the erasure of 1 and 13 records that any of 300 members may have answered.
+			for _, keyCount := range []int{600, 7800} {
+				b.Run(fmt.Sprintf("absent=%d", keyCount), func(b *testing.B) {
+					for keys, ordinal := make([]Key, keyCount), index.table.getSavedCount(); b.Loop(); {
+						for i := range keys {
+							ordinal++
+							keys[i], _ = getSyntheticEntry(ordinal)
+						}
+						testnetwork.Must(index.FindTags(b.Context(), keys, Position{}))
+					}
+				})
+			}
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
 
@@ -59,6 +60,9 @@ type Position struct{ generation, ordinal uint64 }
 // a tag millions of times.
 const maxPageMatchCount, minKeyMatchCount = 16 << 10, 64
 
+// maxStepKeys are looked up per hold of the mutex. They take up to 2.4 ms among 100 million entries.
+const maxStepKeys = 128
+
 // TagPage is a part of the blocks that have one of a query's keys.
 type TagPage struct {
 	// Sources is sorted, so a block follows its ancestors. The blocks need CompleteSource.
@@ -84,39 +88,71 @@ func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page 
 }
 
 // findLocalTags returns a boundary, and an empty page, if the archive comes first.
-func (x *Index) findLocalTags(ctx context.Context, keys []Key, since Position) (page TagPage, _ *boundary, err error) {
-	var archived *boundary
-	maxKeyMatchCount := max(maxPageMatchCount/max(len(keys), 1), minKeyMatchCount)
-	var matches []entry
-	err = x.query(ctx, func() error {
-		b := x.getBoundary()
-		page, matches = TagPage{End: Position{b.local.generation, x.table.active.getEnd()}}, nil
-		if since.generation != page.End.generation {
-			since.ordinal = 0
+func (x *Index) findLocalTags(ctx context.Context, keys []Key, since Position) (TagPage, *boundary, error) {
+	search := tagSearch{
+		keys: keys, since: since, maxKeyMatchCount: max(maxPageMatchCount/max(len(keys), 1), minKeyMatchCount),
+	}
+	for {
+		err := x.query(ctx, func() error { return search.visitNextKeys(x) })
+		if err != nil {
+			return TagPage{}, nil, err
 		}
-		if len(keys) > 0 && b.needsArchive(since.ordinal) {
-			archived, page.End.ordinal, page.HasMore = new(b), since.ordinal, true
-			return nil
+		if search.needsArchive {
+			return search.page, &search.boundary, nil
 		}
-		matchCounts := map[Key]int{}
-		return x.table.visitKeys(keys, since.ordinal, func(e *entry) bool {
-			if e.ordinal < page.End.ordinal && matchCounts[e.key] == maxKeyMatchCount {
-				page.End.ordinal, page.HasMore = e.ordinal, true
-			}
-			if e.ordinal >= page.End.ordinal {
-				return false
-			}
-			matchCounts[e.key]++
-			matches = append(matches, *e)
-			return true
-		})
-	})
-	for i := range matches {
-		if matches[i].ordinal < page.End.ordinal {
-			page.Sources = append(page.Sources, matches[i].source)
+		if search.visitedCount == len(keys) {
+			break
+		}
+		yield.ToPoller()
+	}
+	for i := range search.matches {
+		if search.matches[i].ordinal < search.page.End.ordinal {
+			search.page.Sources = append(search.page.Sources, search.matches[i].source)
 		}
 	}
-	return page, archived, err
+	return search.page, nil, nil
+}
+
+// tagSearch is a call of findLocalTags. Its first step fixes the end of the page.
+type tagSearch struct {
+	keys             []Key
+	since            Position
+	maxKeyMatchCount int
+
+	boundary     boundary
+	needsArchive bool
+	page         TagPage
+	// matches are those of the first visitedCount keys.
+	matches      []entry
+	visitedCount int
+}
+
+// visitNextKeys needs the mutex. It starts again if the table has been replaced or trimmed since its last call.
+func (s *tagSearch) visitNextKeys(x *Index) error {
+	if current := x.getBoundary(); s.visitedCount == 0 || current.local != s.boundary.local {
+		s.boundary, s.matches, s.visitedCount = current, nil, 0
+		s.page = TagPage{End: Position{current.local.generation, x.table.active.getEnd()}}
+		if s.since.generation != s.page.End.generation {
+			s.since.ordinal = 0
+		}
+		if s.needsArchive = len(s.keys) > 0 && current.needsArchive(s.since.ordinal); s.needsArchive {
+			s.page.End.ordinal, s.page.HasMore = s.since.ordinal, true
+			return nil
+		}
+	}
+	keys, matchCounts := s.keys[s.visitedCount:min(s.visitedCount+maxStepKeys, len(s.keys))], map[Key]int{}
+	s.visitedCount += len(keys)
+	return x.table.visitKeys(keys, s.since.ordinal, func(e *entry) bool {
+		if e.ordinal < s.page.End.ordinal && matchCounts[e.key] == s.maxKeyMatchCount {
+			s.page.End.ordinal, s.page.HasMore = e.ordinal, true
+		}
+		if e.ordinal >= s.page.End.ordinal {
+			return false
+		}
+		matchCounts[e.key]++
+		s.matches = append(s.matches, *e)
+		return true
+	})
 }
 
 // IndexLog returns the end of the index once Options.AppendKeys has seen all blocks that were durable at the call.

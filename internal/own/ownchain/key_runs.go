@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/yield"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -118,6 +119,9 @@ func (r *keyRuns) removeRetired() (err error) {
 	return err
 }
 
+// comparisonsPerYield take about 0.1 ms. The whole sort of a busy member's checkpoint takes up to 10.
+const comparisonsPerYield = 4096
+
 func (r *keyRuns) addRun(batch keyBatch) error {
 	info, earlierCount := keyRunInfo{keyCount: uint64(len(batch.digests))}, uint64(0)
 	for _, run := range r.next {
@@ -126,7 +130,11 @@ func (r *keyRuns) addRun(batch keyBatch) error {
 	for index := range batch.digests {
 		info.id += getSortKey(batch.digests[index][:]) + earlierCount // An erasure's key can be added twice.
 	}
+	comparisonCount := 0
 	slices.SortFunc(batch.digests, func(first, second KeyDigest) int {
+		if comparisonCount++; comparisonCount%comparisonsPerYield == 0 {
+			yield.ToPoller()
+		}
 		return cmp.Compare(getSortKey(first[:]), getSortKey(second[:]))
 	})
 	run, err := r.open(r.create, info)

@@ -74,6 +74,9 @@ func (t *Table) findUnflushed(index uint64) []byte {
 // ChangedCount returns the number of slots that the next flush would write.
 func (t *Table) ChangedCount() int { return len(t.changed) }
 
+// slotsPerYield take about 0.1 ms to collect.
+const slotsPerYield = 512
+
 // BeginFlush returns a job, for any goroutine, that makes the changes so far, up to the slot at
 // lastIndex, durable under stamp. Call EndFlush after it has succeeded.
 func (t *Table) BeginFlush(stamp, lastIndex uint64) func() error {
@@ -91,7 +94,9 @@ func (t *Table) BeginFlush(stamp, lastIndex uint64) func() error {
 		var run []byte
 		indexes := slices.Sorted(maps.Keys(flushing))
 		for i, index := range indexes {
-			run = append(run, flushing[index]...)
+			if run = append(run, flushing[index]...); i%slotsPerYield == 0 {
+				yield.ToPoller()
+			}
 			if i+1 < len(indexes) && indexes[i+1] == index+1 && len(run) < chunkBytes {
 				continue
 			}
