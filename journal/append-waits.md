@@ -34,6 +34,21 @@ On a quiet 32-core VM, three runs each. The first row ran alone, the next two si
 So the earlier fix of the stall had already cured the latencies. The side-by-side runs cut their audit short. `7f7faf77`, alone and with the whole audit, passed three of three:
 0.329, 0.303 and 0.337 core, with p99s of 55 to 60 ms for acknowledgements and 58 to 64 for erasures. The margin is 4% in the worst of them.
 
+### What reads, erasures, references and watches still add
+
+CPU profiles and execution traces of two runs on a busy machine, one of them without the throttle. The leader took 360 ms/s in all, and the follower that served the reads about 280.
+
+| Part | ms/s | Largest piece |
+|---|---|---|
+| 200 reads/s, at one follower, without HTTP/2 | 19 | Loading the block, 7; the barrier, 3 |
+| 85 erasures/s at the leader, with the scrub and the access log | 17 | The log's line, 3, and its fsync, 4 |
+| The index of references, at each node | 14 | The flush, 4 |
+| The benchmark's frontier watch | 3 | |
+
+No piece is over 2% of a node, so **none was cut, and the margin stays that of the append path**: the replica takes about 150 ms/s, and the own chain's loop 86, of which 23 are the receipts' signatures.
+The traces showed one long run without a yield. Every few seconds, a checkpoint sorted its idempotency keys for 10 to 11 ms on each node. It and the flush of the slots now yield, and their longest runs were 3 to 4 ms.
+That leaves the garbage collector's worker as the longest, at 2 to 8 ms. With tags and a watch of decisions (72 s of `decision-peak.json`), no run of the product's own code exceeded 6.5 ms in 7 s of trace per node.
+
 ### Why an erasure needs no barrier
 
 A barrier proves that no later leader existed when the read began. So does the commit of an entry that the leader proposes after the read, in the same term: a leader

@@ -62,3 +62,24 @@ A closed record of `Append` no longer searches: its own closing takes three keys
 
 The pair's key was weighed again, and stays unbuilt. A verdict with only its first tag counts as an answer, whether a released node or a plain `Append` has made it. So the guard would
 either miss those, which is bug 167, or keep the search. That search takes 0.5 ms of CPU time per record among 300 members (`BenchmarkErasureCheck`), about as much as the rest of a single erasure.
+
+### Beside a large index
+
+That figure was of a small index. `BenchmarkSyntheticIndex` has the 600 absent keys of one such record, and the 7,800 of one query of a large erasure (one run, in the page cache):
+
+| Entries | Files | One record, ms | 13 records, ms |
+|---|---|---|---|
+| 9.8 million | 10 | 1.2 | 14 |
+| 98 million | 16 | 11 | 57 |
+
+Each key probes one filter per file, so the work is logarithmic. The time is not, because the cache holds the filters of 12 million entries, and a miss reads a page.
+A query held the index's mutex and the only P for all of that. It now looks up 128 keys per hold, with the end that its first step has fixed, and yields in between.
+
+**The count of members stays.** Two more ways around it were designed and dropped:
+
+| Way | Why not |
+|---|---|
+| Only the first answer carries a tag that does not depend on the member, and later ones a decoy | Parties answer at the same time, so their equal tags would show outsiders who decides together. With 64 such tags to draw from, one pair in 64 still would, for a gain of a factor of ten |
+| Skip the index files from before the record, as for a recent proposal | It needs a read through the quorum on every node for ever, ends at a restart, and gains nothing for a retention job, whose records are the oldest |
+
+No new format would help the largest class either, the records from before the upgrade: their answers exist already, under one keyed hash per member.
