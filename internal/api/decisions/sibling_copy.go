@@ -70,6 +70,9 @@ func (t *tracker) copyIfBehind(ctx context.Context) error {
 	err := c.fetch(ctx, statecopy.Decisions, receiver)
 	if c.schedule.RecordAttempt(receiver.hasBegun); !receiver.hasBegun {
 		t.logger.Debug("no sibling sends its decision states", "error", err)
+		if errors.Is(err, statecopy.ErrNoneCurrent) && !t.isRebuildShared.Swap(true) {
+			t.logger.Warn("all three nodes derive their decision states; lists and watches of decisions wait for that")
+		}
 		return nil
 	}
 	t.isOpen = false

@@ -6,12 +6,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/statecopy"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -68,6 +71,38 @@ func TestReplacedNodeContinuesFromASiblingsStates(t *testing.T) {
 	replaced.expectListedStates(expected)
 	if keyCount := replaced.finder.keyCount.Load(); keyCount > 0 || copyCount.Load() != 1 {
 		t.Errorf("the node has looked up %d keys after %d copies, expected none after 1", keyCount, copyCount.Load())
+	}
+}
+
+func TestRebuildDelaysNoReadinessIfBothSiblingsRebuildToo(t *testing.T) {
+	t.Parallel()
+	for fetchError, expected := range map[error]bool{statecopy.ErrNoneCurrent: true, statecopy.ErrNotCurrent: false} {
+		n := newWorld(t, 2).startNode()
+		_, states := n.proposeBacklog()
+		n.receive(n.chains...)
+		// The rebuild stops at its first fsync after the attempt.
+		var hasFetched atomic.Bool
+		stopped, resumed := make(chan struct{}), make(chan struct{})
+		stop := sync.OnceFunc(func() { close(stopped); <-resumed })
+		n.stop()
+		n.fetchState = func(context.Context, statecopy.Name, io.WriterAt) error {
+			hasFetched.Store(true)
+			return fetchError
+		}
+		n.statesFS = hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+			if operation == hookfs.Sync && hasFetched.Load() {
+				stop()
+			}
+			return nil
+		})
+		must(t, os.Remove(n.getDatabasePath()))
+		n.start()
+		<-stopped
+		if isReady := n.DescribeWait() == ""; isReady != expected {
+			t.Errorf("after the error %q, readiness is %v, expected %v", fetchError, isReady, expected)
+		}
+		close(resumed)
+		n.expectListedStates(states)
 	}
 }
 

@@ -84,7 +84,9 @@ type tracker struct {
 	// isRebuilding is set from the start until a step has finished, or has failed although the node has recovered
 	// and the file and the index are usable. It is set again while the first steps work off a backlog of own records.
 	isRebuilding atomic.Bool
-	warnedAt     time.Time
+	// isRebuildShared is set once both siblings have been rebuilding too, as after a restore.
+	isRebuildShared atomic.Bool
+	warnedAt        time.Time
 }
 
 func newTracker(service *Service, options Options) *tracker {
@@ -114,10 +116,10 @@ func (s *Service) CountLostRecords() uint64 {
 	return 0
 }
 
-// DescribeWait returns what the node's readiness waits for, or "". A later lag does not count: its causes
-// affect all three nodes at once, and would then stop the appends too.
+// DescribeWait returns what the node's readiness waits for, or "". A later lag and a shared rebuild do not count:
+// they affect all three nodes at once, and would then stop the appends too.
 func (s *Service) DescribeWait() string {
-	if s.tracker.isRebuilding.Load() {
+	if s.tracker.isRebuilding.Load() && !s.tracker.isRebuildShared.Load() {
 		return "the decision states and their index, which lag by " + s.GetLag().Round(time.Second).String()
 	}
 	return ""

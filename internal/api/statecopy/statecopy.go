@@ -34,8 +34,12 @@ const (
 	idleTimeout = 5 * time.Second
 )
 
-// ErrNotCurrent is the error of an Exporter whose own state is behind.
-var ErrNotCurrent = errors.New("the node's own state is not current")
+var (
+	// ErrNotCurrent is the error of an Exporter whose own state is behind.
+	ErrNotCurrent = errors.New("the node's own state is not current")
+	// ErrNoneCurrent is the error of a Fetcher whose siblings have all answered with ErrNotCurrent.
+	ErrNoneCurrent = errors.New("no sibling's state is current")
+)
 
 // Exporter writes a state. Later writes may replace earlier ones.
 type Exporter func(destination io.WriterAt) error
@@ -91,6 +95,7 @@ func Serve(connection net.Conn, exporters map[Name]Exporter) error {
 // NewFetcher returns a Fetcher that asks the siblings of listSiblings in that order.
 func NewFetcher(listSiblings func() []int, dial func(ctx context.Context, nodeIndex int) (net.Conn, error)) Fetcher {
 	return func(ctx context.Context, name Name, destination io.WriterAt) (joined error) {
+		areAllBehind := true
 		for _, nodeIndex := range listSiblings() {
 			connection, err := dial(ctx, nodeIndex)
 			hasWritten := false
@@ -100,9 +105,13 @@ func NewFetcher(listSiblings func() []int, dial func(ctx context.Context, nodeIn
 			if err == nil {
 				return nil
 			}
+			areAllBehind = areAllBehind && errors.Is(err, ErrNotCurrent)
 			if joined = errors.Join(joined, fmt.Errorf("node %d: %w", nodeIndex, err)); hasWritten {
 				break
 			}
+		}
+		if areAllBehind {
+			return errors.Join(ErrNoneCurrent, joined)
 		}
 		return joined
 	}

@@ -39,8 +39,11 @@ func TestSecondSiblingIsAskedUnlessTheFirstHasBegun(t *testing.T) {
 	refuse := func(io.WriterAt) error { return ErrNotCurrent }
 	fail := func(destination io.WriterAt) error { return errors.Join(export(destination), io.ErrClosedPipe) }
 	var received Buffer
-	if err := newTestFetcher(refuse, refuse)(t.Context(), Inbox, &received); !errors.Is(err, ErrNotCurrent) {
-		t.Errorf("two refusals give the error %v, expected %v", err, ErrNotCurrent)
+	if err := newTestFetcher(refuse, refuse)(t.Context(), Inbox, &received); !errors.Is(err, ErrNoneCurrent) {
+		t.Errorf("two refusals give the error %v, expected %v", err, ErrNoneCurrent)
+	}
+	if err := newTestFetcher(refuse, fail)(t.Context(), Inbox, new(Buffer)); errors.Is(err, ErrNoneCurrent) {
+		t.Errorf("a refusal and a failed copy give the error %v", err)
 	}
 	if err := newTestFetcher(refuse, export)(t.Context(), Inbox, &received); !bytes.Equal(received.Data, state) {
 		t.Errorf("received %d bytes with the error %v, expected %d", len(received.Data), err, len(state))

@@ -1,6 +1,9 @@
 package refindex
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/archive"
 )
@@ -41,11 +44,12 @@ func (x *Index) FindArchivedStarts(searches []Search) (map[Search]Position, erro
 		return nil, err
 	}
 	starts := map[Search]Position{}
-	for serial, shared := range bySerial {
+	for _, serial := range slices.Sorted(maps.Keys(bySerial)) {
+		shared := bySerial[serial]
 		if len(shared) < minSharedSearchCount {
 			continue
 		}
-		coverage, err := b.ComputeCoverage(serial, serial+coveringSegmentCount-1)
+		coverage, err := x.loadCoverage(&b, serial)
 		if err != nil {
 			return nil, err
 		}
@@ -56,4 +60,23 @@ func (x *Index) FindArchivedStarts(searches []Search) (map[Search]Position, erro
 		}
 	}
 	return starts, nil
+}
+
+// keptCoverage is the coverage of the segments at serial.
+type keptCoverage struct {
+	*archive.Coverage
+	generation uint64
+	serial     uint32
+}
+
+// loadCoverage keeps its last result, since consecutive steps of a rebuild share it, and it reads whole segments.
+func (x *Index) loadCoverage(b *boundary, serial uint32) (*archive.Coverage, error) {
+	if kept := x.coverage.Load(); kept != nil && kept.generation == b.local.generation && kept.serial == serial {
+		return kept.Coverage, nil
+	}
+	coverage, err := b.ComputeCoverage(serial, serial+coveringSegmentCount-1)
+	if err == nil {
+		x.coverage.Store(&keptCoverage{coverage, b.local.generation, serial})
+	}
+	return coverage, err
 }

@@ -84,6 +84,7 @@ type Index struct {
 	worker             sync.WaitGroup
 	writer             writer
 	past               pastFinder
+	coverage           atomic.Pointer[keptCoverage]
 	// localStart has the openingID and the first ordinal of the last table. It changes under mutex.
 	localStart atomic.Pointer[Position]
 
