@@ -2,7 +2,6 @@ package node
 
 import (
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,9 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/net/netutil"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/console"
 )
@@ -111,10 +112,8 @@ func (n *node) newAPIHandler() http.Handler {
 			return
 		}
 		// The caller is not authenticated yet, so the cause goes to /readyz only.
-		apiport.ServeAnonymous(response, request, func(response http.ResponseWriter, _ *http.Request) {
-			response.Header().Set("Content-Type", "application/json")
-			response.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(response).Encode(map[string]string{"code": "unavailable", "message": message})
+		apiport.ServeAnonymous(response, request, func(response http.ResponseWriter, request *http.Request) {
+			admission.WriteRefusal(response, request, connect.NewError(connect.CodeUnavailable, message))
 		})
 	})
 }

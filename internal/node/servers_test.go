@@ -4,12 +4,18 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -42,6 +48,23 @@ func TestUnreadResponsesWithoutATokenAreReset(t *testing.T) {
 		}
 		if frame.Header().Type == http2.FrameRSTStream {
 			delete(openPaths, frame.Header().StreamID)
+		}
+	}
+}
+
+func TestNodeWithoutAnOpenDirectoryReportsThatAWriteIsNotSubmitted(t *testing.T) {
+	server := httptest.NewUnstartedServer((&node{config: new(config.Config)}).newAPIHandler())
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	api := lacev1.NewLaceServiceClient(connect.NewClient(connecthttp.NewTransport(server.Client(), server.URL)))
+	_, verdictErr := api.RecordVerdict(t.Context(), new(lacev1.RecordVerdictRequest))
+	stream := testnetwork.Must(api.StreamAppend(t.Context()))
+	_ = stream.Send(new(lacev1.StreamAppendRequest)) // Receive reports the failure.
+	_, appendErr := stream.Receive()
+	for _, err := range []error{verdictErr, appendErr} {
+		if connect.CodeOf(err) != connect.CodeUnavailable || !strings.HasSuffix(err.Error(), lacev1.NotSubmittedSuffix) {
+			t.Errorf("error is %q, expected unavailable with the suffix %q", err, lacev1.NotSubmittedSuffix)
 		}
 	}
 }

@@ -8,6 +8,7 @@ package admission
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -165,8 +166,15 @@ func (c *Controller) endCall(call *Call, endResponse func()) {
 }
 
 // WriteRefusal answers a call with err, in the call's own protocol, without reading its request. The response
-// is buffered, and has the timeout of any other response to that call.
+// is buffered, and has the timeout of any other response to that call. The "unavailable" of a write gets
+// lacev1.NotSubmittedSuffix, without which the client could report no later refusal as final.
 func WriteRefusal(w http.ResponseWriter, request *http.Request, err error) {
+	path := request.URL.Path
+	isWrite := lacev1.ReportsSubmission(path) || path == lacev1.LaceServiceStreamAppendProcedure
+	refusal, isCoded := errors.AsType[*connect.Error](err)
+	if isWrite && isCoded && refusal.Code() == connect.CodeUnavailable {
+		err = connect.NewError(connect.CodeUnavailable, refusal.Message()+lacev1.NotSubmittedSuffix)
+	}
 	_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
 }
 

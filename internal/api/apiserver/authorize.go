@@ -259,9 +259,6 @@ func (s *backend) refuseCall(w http.ResponseWriter, request *http.Request, refus
 		w.Header().Set("Connection", "close")
 	}
 	session.RecordFailure(s.Logger, request.URL.Path, request.RemoteAddr, refusal)
-	if lacev1.ReportsSubmission(request.URL.Path) || request.URL.Path == lacev1.LaceServiceStreamAppendProcedure {
-		refusal = new(callRecord).reportNotSubmitted(s.translateError(refusal))
-	}
 	admission.WriteRefusal(w, request, refusal)
 }
 
