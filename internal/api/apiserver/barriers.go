@@ -70,17 +70,17 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 }
 
 // checkGraphPresent refuses answers from a graph that a restore has left empty for good. No peer returns it to a barred
-// member, which then has own blocks in its log, and none in its graph.
+// member, which then has own blocks in its log, and in its graph none, or only the older blocks of its archive.
 func (s *backend) checkGraphPresent() error {
 	self := s.Self.Member
-	if !s.Replica.IsBarred(self) || s.view.Head(self).Sequence > 0 {
+	if !s.Replica.IsBarred(self) || s.view.Head(self).Sequence > 0 && !s.view.GetArchivedPart().IsWholeGraph() {
 		return nil
 	}
 	switch status := s.Sequencer.Status(); {
 	case status.Head.Sequence == 0:
 		return nil
 	case status.IsRestored: // The own blocks that the restore has left out may be about to return.
-		return connect.NewError(connect.CodeUnavailable, "the node was restored, and its graph has no own block")
+		return connect.NewError(connect.CodeUnavailable, "the node was restored, and its graph lacks the own blocks")
 	default:
 		return connect.NewError(connect.CodeFailedPrecondition, "the node has no graph, and no peer returns it to a "+
 			"barred member; only content can be read and erased until a backup with the graph is restored")

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/archive"
@@ -34,6 +35,11 @@ func (p ArchivedPart) GetGeneration() uint64 {
 
 // IsEmpty reports a store that is all local.
 func (p ArchivedPart) IsEmpty() bool { return p.floor == nil }
+
+// IsWholeGraph reports a store that has skipped to the archive, and has stored no block since.
+func (p ArchivedPart) IsWholeGraph() bool {
+	return p.floor != nil && slices.Equal(p.ListHeads(), p.view.ListAllHeads())
+}
 
 // CountBlocks needs no request.
 func (p ArchivedPart) CountBlocks() uint64 {

@@ -55,7 +55,8 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 		}
 	}
 	// A restore without the graph has left it empty for good.
-	lacksGraph := isBarred && s.Core.Store.Durable().Head(s.Self.Member).Sequence == 0 &&
+	view := s.Core.Store.Durable()
+	lacksGraph := isBarred && (view.Head(s.Self.Member).Sequence == 0 || view.GetArchivedPart().IsWholeGraph()) &&
 		s.Core.Sequencer.Status().Head.Sequence > 0
 	archive, err := newArchiveWriter(newThrottle(ctx, w, s.CoreCount), Manifest{
 		Network: s.Core.Replica.Roster().NetworkID(), Member: s.Self.Member, NodeIndex: s.Self.NodeIndex,

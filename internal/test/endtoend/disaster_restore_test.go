@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -72,13 +73,17 @@ func createOrganizationsWithHistory(t *testing.T, blockCount uint64) []*organiza
 	return organizations
 }
 
+func (o *organization) countArchiveSegments() int {
+	_, body, err := fetchText(o.t, http.DefaultClient, http.MethodGet, o.Nodes[0].MonitoringURL+"/metrics", "")
+	requireNoError(o.t, err)
+	return testnetwork.Must(strconv.Atoi(regexp.MustCompile(`\nlace_archive_segments (\d+)`).FindStringSubmatch(body)[1]))
+}
+
 // waitForArchive returns the archive's segment count once that has stayed the same for 15 s.
-func (o *organization) waitForArchive() (segmentCount string) {
-	for previous := "none"; segmentCount != previous; {
+func (o *organization) waitForArchive() (segmentCount int) {
+	for previous := -1; segmentCount != previous; {
 		time.Sleep(15 * time.Second)
-		_, body, err := fetchText(o.t, http.DefaultClient, http.MethodGet, o.Nodes[0].MonitoringURL+"/metrics", "")
-		requireNoError(o.t, err)
-		previous, segmentCount = segmentCount, regexp.MustCompile(`\nlace_archive_segments (\d+)`).FindStringSubmatch(body)[1]
+		previous, segmentCount = segmentCount, o.countArchiveSegments()
 	}
 	return segmentCount
 }
@@ -153,7 +158,7 @@ func TestDisasterWithTwoMillionRecordsEndsWithinAMinute(t *testing.T) {
 	o.appendSmallRecords(2_000_000)
 	last := o.appendRecord().String()
 	peer.waitForBlock(t, last)
-	t.Logf("the archive has %s segments", o.waitForArchive())
+	t.Logf("the archive has %d segments", o.waitForArchive())
 	for range 3 {
 		o.waitForBackup()
 		o.killNodes(0, 1, 2)
@@ -202,7 +207,7 @@ func TestDisasterWithDecisionsReturnsEachState(t *testing.T) {
 	}
 	requireNoError(t, load.Wait())
 	slices.Sort(expected)
-	t.Logf("the archive has %s segments", o.waitForArchive())
+	t.Logf("the archive has %d segments", o.waitForArchive())
 	for range 3 {
 		o.waitForBackup()
 		o.killNodes(0, 1, 2)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
@@ -127,6 +128,33 @@ func TestBarredMemberThatIsRestoredWithoutItsGraphReportsNoState(t *testing.T) {
 	t.Parallel()
 	organizations := createOrganizations(t, 3)
 	startAll(organizations...)
+	checkBarredRestoreWithoutGraph(t, organizations)
+}
+
+// The restored nodes take the older blocks from the archive before they learn that no peer returns the rest.
+func TestBarredMemberThatIsRestoredWithOnlyItsArchiveReportsNoState(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	revoked := organizations[2]
+	revoked.setArchive(config.Archive{Directory: t.TempDir(), LocalMiB: 1})
+	startAll(organizations...)
+	var targets []string
+	for range 16 {
+		targets = append(targets, revoked.appendRecord().String())
+	}
+	organizations[0].waitForBlock(t, targets[len(targets)-1])
+	organizations[0].appendLargeBlocks(targets)
+	revoked.waitUntilFirstSegmentIsDeleted()
+	waitUntil(t, func() error {
+		if count := revoked.countArchiveSegments(); count < 16 {
+			return fmt.Errorf("the archive has %d segments, expected at least 16", count)
+		}
+		return nil
+	})
+	checkBarredRestoreWithoutGraph(t, organizations)
+}
+
+func checkBarredRestoreWithoutGraph(t *testing.T, organizations []*organization) {
 	revoked, path := organizations[2], filepath.Join(t.TempDir(), "backup.tar")
 	d := decisionTest{t, revoked, organizations[0]}
 	id, _ := d.propose()
