@@ -135,7 +135,10 @@ A replacement fetches the last 768 MiB at either size, and the own log's transfe
 | No subscription replays the own chain, and its repair waited for the packs' inflow to decay | 4 of 14 restarts took 1.26 to 1.77 s. Now 1 of 14 takes 1.08, and the others 0.59 to 0.86 |
 | [A flood of old pointers led to packs](old-pointers.md#packs-undid-it) | |
 
-**Left:** only a full disk paces a new member to its archive. A peer that serves one from its archive gives it all of its core.
+**A new member** fetches twice as fast as it archives. Its packs wait while the log exceeds the window *and* the rest of the backlog exceeds the free space. Pacing at the window alone would halve every long catch-up
+that fits the disk, and would hold a restarted node for as long as the log drains after an outage. I tested this in the simulator only.
+
+**Left:** A peer that serves one from its archive gives it all of its core.
 
 ## Traps
 

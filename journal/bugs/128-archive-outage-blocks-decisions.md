@@ -14,4 +14,5 @@
   saved a position in the archived segment.
 - **Cost.** Up to four more segments are local. A reader that is further behind, or is rebuilt, still waits for the archive.
 - **Since the mover and its holds were deleted,** the second cause returns if the local window is shorter than the time between two saves of the decision states.
-  With `archive.local_mib = 4`, the reproduction failed 4 of 5 times, and passed 3 of 3 with 65 s before the outage. `small_window_needs_archive_after_restart.py` reproduces it.
+  With `archive.local_mib = 4`, the reproduction failed 4 of 5 times, and passed 3 of 3 with 65 s before the outage.
+  The states are now saved in each new segment too, and the floor stays two segments behind. That reproduction then passed 3 of 3 times, and `TestSavedStatesStayAboveTheFloor` replaces it.

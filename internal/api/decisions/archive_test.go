@@ -85,3 +85,30 @@ func TestStatesAreRebuiltFromTheArchive(t *testing.T) {
 	n.replaceDisk()
 	n.expectListedStates(expected)
 }
+
+func TestSavedStatesStayAboveTheFloor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	shared := testgraph.NewArchive(w.Network.Roster)
+	n := w.startArchivingNode(shared)
+	n.propose(w.newRule(1, 1))
+	for range 30 {
+		for range 20 {
+			w.chains[1].Append()
+		}
+		n.receive(w.chains...)
+		n.waitForTracker()
+		shared.AddSegment(n.store)
+	}
+	if shared.RaiseFloor(n.store, 1000) == 0 {
+		t.Fatal("the floor has not risen")
+	}
+	must(t, n.database.view(func(stored tables) error {
+		saved, err := stored.getLatestCheckpoint()
+		if head := saved.position.heads[w.chains[1].Head().Creator]; head.Sequence == 0 ||
+			n.view.IsBelowFloor(head.Creator, head.Sequence+1) {
+			t.Errorf("a start would match the archived blocks after %s", head)
+		}
+		return err
+	}))
+}

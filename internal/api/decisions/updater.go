@@ -41,7 +41,9 @@ type updater struct {
 	// isReevaluating is set if the last step has left rows of a sanctioned member to the next.
 	isReevaluating   bool
 	savedAt, floorAt time.Time
-	eraser           eraser
+	// savedSegment is the start of the log's last segment at savedAt.
+	savedSegment blockstore.GroupPosition
+	eraser       eraser
 	// refusedBytes is the size of the part of a backlog that had no space in the last step, or 0.
 	refusedBytes int64
 }
@@ -137,8 +139,11 @@ func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBack
 	if err == nil {
 		err = next.findDue(ctx, u.current.position)
 	}
-	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
-		err = next.commit(ctx, matches)
+	// The floor stays two segments behind, so a start needs no archive to match the log again.
+	segment := u.view.GetStablePosition(next.logEnd)
+	isDue := time.Since(u.savedAt) >= saveInterval || segment != u.savedSegment
+	if err == nil && (len(matches) > 0 || !next.isEmpty() || isDue) {
+		err, u.savedSegment = next.commit(ctx, matches), segment
 		u.savedAt, u.eraser.needsScrub = time.Now(), u.eraser.needsScrub || len(next.erased) > 0
 	}
 	if err != nil {

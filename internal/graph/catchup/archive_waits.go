@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -75,4 +76,14 @@ func (c *fetch) hasOutdatedLimit(waits ArchiveWaits) bool {
 	return slices.ContainsFunc(c.archiveLimits, func(limit wire.Limit) bool {
 		return !waits.MayDefer() || !waits.IsWaiting(limit.Creator)
 	})
+}
+
+// outrunsArchive reports that the log exceeds its window, and that the disk has no room for the rest of a backlog. Packs
+// then wait for the floor to rise, since a full disk would stop appends too. A backlog that fits is stored at full speed.
+func (o *FetcherOptions) outrunsArchive(source *Source) bool {
+	if !o.Store.ExceedsWindow() {
+		return false
+	}
+	lead := min(source.neighbor.Lead(), math.MaxInt64/expectedBlockBytes)
+	return lead >= routing.MaxLiveGapPerCreator && !o.Space.HasSurplus(int64(lead)*expectedBlockBytes)
 }

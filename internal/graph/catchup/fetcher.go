@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/ancestry"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -87,6 +88,8 @@ type FetcherOptions struct {
 	// FindExemptBlocks calls done later, on the loop, with whether a quorum of peers holds each candidate.
 	FindExemptBlocks func(candidates []ancestry.Candidate, done func(areExempt []bool))
 	Self             network.Peer
+	// Space may be nil.
+	Space *diskspace.Budget
 	// JobLimit is the number of packs of one fetch that are verified at once.
 	JobLimit int
 	Logger   *slog.Logger

@@ -41,7 +41,7 @@ func (r *Replica) createComponents() {
 	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
 		Quotas: r.quotas, FindExemptBlocks: r.targets.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit,
-		ArchiveWaits: &r.archiveWaits, Logger: logger, Stages: r.options.Stages,
+		ArchiveWaits: &r.archiveWaits, Space: r.options.Space, Logger: logger, Stages: r.options.Stages,
 	})
 	r.targets.fetcher = r.fetcher
 	r.tailer = tailer{logger: logger, links: r.links, pacing: &r.pacing, table: r.table, fetcher: r.fetcher}

@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/test/simulator/simnet"
 )
 
 func TestFollowersWriteAndVerifyTheArchiveWhileBothRun(t *testing.T) {
@@ -39,4 +42,31 @@ func TestFollowersWriteAndVerifyTheArchiveWhileBothRun(t *testing.T) {
 	absent.Start()
 	stopLoad()
 	s.CheckFinalState()
+}
+
+func TestBacklogThatExceedsTheDiskWaitsForTheArchive(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{
+		OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{1}, HasArchives: true, SegmentBytes: 32 << 10,
+		WindowBytes: 256 << 10, Link: simnet.Options{BytesPerSecond: 400 << 10},
+	})
+	o, holder := s.Organizations[0], s.Organizations[2]
+	ranges, head := s.Organizations[1].signChain(200_000)
+	holder.loadRanges(ranges)
+	holder.Start()
+	s.Clock.RunUntil(time.Minute, func() bool { return o.Nodes[0].CountFloorSegments() > 0 })
+	o.SetStoreDown(true)
+	for range 200 {
+		for _, node := range o.Nodes {
+			node.space.SetMeasurement(diskspace.Measurement{AvailableBytes: 2 << 20})
+		}
+		s.Clock.RunFor(100 * time.Millisecond)
+	}
+	for _, node := range o.Nodes {
+		expectAtMost(t, "local segments", node.countLocalLogs(), 60)
+		node.fillDisk(math.MaxInt64)
+	}
+	o.SetStoreDown(false)
+	s.Clock.RunUntil(time.Minute, func() bool { return o.Nodes[1].IsExposing(head) }) // The link needs 16 s.
+	s.waitForExposure(head, o)
 }
