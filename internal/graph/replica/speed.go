@@ -36,10 +36,10 @@ const (
 
 	speedInterval = 500 * time.Millisecond
 	// The load is below 1 while the machine has CPU time to spare, and the loop is less busy than targetLoopShare.
-	targetLoopShare = 0.4
+	targetLoopShare = 0.33
 	// Beyond longPublishInterval, a lower rate delays blocks by far more than a busier loop does, so the target grows
 	// with the square root of the interval, up to maxLoopShare.
-	longPublishInterval = 200 * time.Millisecond
+	longPublishInterval = 170 * time.Millisecond
 	maxLoopShare        = 0.6
 	// Where the rate of ranges sets the publish interval, ticks get ahead of that rate only below spareTickLoad. They
 	// would otherwise take the time that ranges need.
