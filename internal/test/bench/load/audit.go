@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	auditReaderCount     = 16
+	auditReaderCount     = 64
 	signatureBatchLength = 256
 	nodeAnswerTimeout    = 2 * time.Second
 	// maxContentReadsPerNode lets the audit of a busy organization end in seconds on a small machine.
