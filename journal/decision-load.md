@@ -101,6 +101,19 @@ Only the erasures miss the 10%, at 13%. Profiles and traces were taken within bo
 From minute 10 to 17 the host was slow: collections of an unchanged heap took twice or three times as long on all nodes, which makes them a good control. The busiest node then passed 0.7 core and
 got its second P, and the acknowledgement p99 was 35 to 100 ms. Keeping one P at that load gained nothing locally: 46 and 62 ms against 65 and 33.
 
+### The fourth run
+
+`1df5a969`, on tmpfs again, **missed all four**: visibility 123 and 195 ms, decisions 195 and 334, erasures 12.5 and 33, and 0.55 and 0.66 core. It was no drift. Visibility stayed at 100 to 110 ms from second 175 to 725, and was near 190 from 750 on.
+
+| Minute 23 against minute 7, at all three nodes | Factor of the CPU time |
+|---|---|
+| Work that cannot grow: flushing the memtable; signing; hashing the ranges | 1.8; 1.9; 2.2 |
+| A collection of the followers' unchanged heap of 89 MB | 2.5 |
+| The stored states' transactions | 2.6 |
+
+So the host became half as fast, and the adaptive speed turned that into latency. Only the stored states grew beyond that, by about 7 ms/s or 1.3% of a node: their tree had gained a level.
+A branch's entries are now allocated once when it is written, which was 3 of the 68 ms/s. A valid comparison needs equal collection times in both windows.
+
 ## The mixed peak
 
 `mixed-peak.json` on a machine that others also loaded. It failed its limit for the CPU time until [rounds and barriers were removed](append-waits.md).

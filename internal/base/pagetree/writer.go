@@ -45,7 +45,7 @@ func (w *treeWriter) writeChild(dst []entry, parent entry) []entry {
 	w.replaced = append(w.replaced, decodePointer(parent.value))
 	entries := parent.child.entries
 	if parent.child.height > 0 {
-		entries = nil
+		entries = make([]entry, 0, len(entries)+1)
 		for _, e := range parent.child.entries {
 			entries = w.writeChild(entries, e)
 		}
