@@ -72,6 +72,7 @@ func (t *tailer) update(mayStart, isPaused bool, tick *tickState, now time.Time)
 		if delay >= secondTailingDelay || !slices.ContainsFunc(t.links.open, (*connection).isTailingSibling) {
 			source = t.selectSource(delay/slownessFactor, now)
 		}
+	case t.isStoringBacklog(now):
 	case t.pacing.getDelay() < computeRecoveredDelay(source) && now.Sub(t.startedAt).Abs() >= t.minDuration:
 		source = nil
 	case !source.mayBeTailed(source.getDelayLimit(), now):
@@ -85,6 +86,11 @@ func (t *tailer) update(mayStart, isPaused bool, tick *tickState, now time.Time)
 	}
 }
 
+// isStoringBacklog reports that a change of the source would discard a window of packs.
+func (t *tailer) isStoringBacklog(now time.Time) bool {
+	return t.table.Backlog.HasBacklog() && t.fetcher.GetTailIdleTime(now) < sourceTimeout
+}
+
 func (t *tailer) getRoundInterval() time.Duration {
 	return max(t.pacing.sustainedDelay, minRoundInterval)
 }
@@ -93,7 +99,7 @@ func (t *tailer) getRoundInterval() time.Duration {
 // otherwise be the only holder of new blocks, and no node of the organization could expose them.
 func (t *tailer) leaveLateSource(reporter *connection, now time.Time) {
 	if t.source != nil && t.source != reporter && reporter.pace.received.HasLateSibling &&
-		reporter.mayBeTailed(maxSustainedSample, now) {
+		reporter.mayBeTailed(maxSustainedSample, now) && !t.isStoringBacklog(now) {
 		t.source = reporter
 		t.fetcher.Tail(reporter.source, t.getRoundInterval())
 		t.fetcher.Advance(now)

@@ -77,7 +77,7 @@ func (t *Table) HedgeLateNeighbors(isLate bool, now time.Time) {
 		}
 	}
 	// A full line delays its busiest links first, which are the siblings'.
-	if t.Congestion.recordLateLinks(lateBalance > 1 || queuedSiblingCount > 1, now) &&
+	if t.Congestion.recordLateLinks(!isLate && (lateBalance > 1 || queuedSiblingCount > 1), now) &&
 		(t.hasSecondEntry || !t.Backlog.isLiveSuspended && !t.OwnDelay.IsReadingLate()) {
 		t.SelectParents(now) // The subscriptions would otherwise fill the queues until the next maintenance.
 	}

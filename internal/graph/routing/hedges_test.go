@@ -110,6 +110,10 @@ func TestSecondEntryEndsOnceBothSiblingsLinksHaveQueues(t *testing.T) {
 	f.advance(200 * time.Millisecond)
 	f.expectSubscriptions("first", "peer")
 	f.receive("second", &wire.Clock{Milliseconds: 200})
+	for range 2 { // The node stalls twice, and each time ticks before the later frames have reached its sockets.
+		f.now = f.now.Add(minLateLinksPeriod)
+		f.HedgeLateNeighbors(true, f.now)
+	}
 	f.advance(minLateLinksPeriod)
 	f.expectSubscriptions("first", "peer")
 	f.advance(10 * time.Millisecond)

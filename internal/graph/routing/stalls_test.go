@@ -97,6 +97,17 @@ func TestRetractedRangeIsForwardedAgain(t *testing.T) {
 	}
 }
 
+func TestBacklogOfManyCreatorsIsNoFlood(t *testing.T) {
+	table := NewTable(network.Peer{Member: selfID}, true)
+	for index := range 2 * floodShareDivisor {
+		table.AddCreators([]block.MemberID{{byte(index)}})
+		table.RecordCommit(index, 2*floodBlockCount)
+		if actual, expected := table.Backlog.HasFlood(), index+1 < floodShareDivisor; actual != expected {
+			t.Errorf("HasFlood is %t with %d equal creators, expected %t", actual, index+1, expected)
+		}
+	}
+}
+
 func TestSlowNodeTakesOneCopy(t *testing.T) {
 	f := newFixture(t)
 	f.isEntryRedundant = true

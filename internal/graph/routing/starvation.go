@@ -32,19 +32,21 @@ func (s *starvation) update(t *Table, now time.Time) {
 	}
 }
 
-// floodBlockCount is 50 times a member's peak rate per second.
-const floodBlockCount = MaxLiveGapPerCreator / 2
+// floodBlockCount is 50 times a member's peak rate per second. A flood is also over 1/floodShareDivisor of all blocks,
+// which the busiest member's part of a backlog or a burst is not.
+const floodBlockCount, floodShareDivisor = MaxLiveGapPerCreator / 2, 10
 
-// HasFlood reports that one creator has added floodBlockCount blocks within the last loadInterval, or has as many more
-// at a sibling.
+// HasFlood reports that one creator has added a flood within the last loadInterval, or has one more at a sibling.
 func (b *Backlog) HasFlood() bool {
+	isFlood := func(largest, total uint64) bool { return largest > max(floodBlockCount, total/floodShareDivisor) }
+	var largest, total uint64
 	for index := range b.table.creators {
-		if creator := &b.table.creators[index]; creator.committed > creator.measuredSequence+floodBlockCount {
-			return true
-		}
+		creator := &b.table.creators[index]
+		count := creator.committed - min(creator.measuredSequence, creator.committed)
+		largest, total = max(largest, count), total+count
 	}
-	return slices.ContainsFunc(b.table.neighbors, func(neighbor *Neighbor) bool {
-		return neighbor.isSibling && neighbor.FindLargestCreatorLead() > floodBlockCount
+	return isFlood(largest, total) || slices.ContainsFunc(b.table.neighbors, func(neighbor *Neighbor) bool {
+		return neighbor.isSibling && isFlood(neighbor.FindLargestCreatorLead(), neighbor.Lead())
 	})
 }
 
