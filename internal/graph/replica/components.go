@@ -46,7 +46,8 @@ func (r *Replica) createComponents() {
 	r.targets.fetcher = r.fetcher
 	r.tailer = tailer{logger: logger, links: r.links, pacing: &r.pacing, table: r.table, fetcher: r.fetcher}
 	r.syncer = &syncer{
-		loop: loop, store: store, stages: r.options.Stages, onSync: r.handleSync, onFailure: r.fail,
+		loop: loop, store: store, stages: r.options.Stages, latency: &r.pacing.syncLatency,
+		onSync: r.handleSync, onFailure: r.fail,
 	}
 	r.createMaintainer()
 }

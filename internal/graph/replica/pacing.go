@@ -37,6 +37,9 @@ type pacing struct {
 	meshRate                   uint64        // of ranges per second
 	workDuration               time.Duration // of a tick, smoothed
 	endedAt                    time.Time
+	// syncInterval is the time between the graph's fsyncs that the slowest disk of the organization needs.
+	syncInterval time.Duration
+	syncLatency  syncLatency
 	// sustainedDelay is processingDelay with each sample capped. It rises only while most ticks are late or long.
 	sustainedDelay time.Duration
 

@@ -130,14 +130,17 @@ type paceLink struct {
 	tickedAt       time.Time // when a tick last wrote to the link
 }
 
-// followNeighbors derives the organization's tick interval and the mesh's rate of ranges.
+// followNeighbors derives the organization's intervals of ticks and fsyncs, and the mesh's rate of ranges.
 func (p *pacing) followNeighbors(links []*connection) {
 	p.tickInterval = p.getOwnInterval()
+	var syncInterval time.Duration
 	for _, open := range links {
 		if open.isNearbySibling() && !open.isTailing() {
 			p.tickInterval = max(p.tickInterval, p.getLinkInterval(open))
+			syncInterval = max(syncInterval, time.Duration(open.pace.received.SyncMilliseconds)*time.Millisecond)
 		}
 	}
+	p.syncInterval = min(max(syncInterval, p.getOwnSyncInterval()), p.baseInterval)
 	p.meshRate = selectMeshRate(p.speed.rangeRate, links)
 }
 
@@ -175,6 +178,7 @@ func (p *pacing) sendPace(recipient *connection) {
 	if recipient.neighbor.IsSibling() {
 		interval = p.getOwnInterval() // Siblings would otherwise keep each other at an interval that none needs.
 		current.DelayMilliseconds = uint64(p.sustainedDelay.Milliseconds())
+		current.SyncMilliseconds = uint64(min(p.getOwnSyncInterval().Milliseconds(), wire.MaxTickMilliseconds))
 		current.HasLateSibling = recipient.isToldOfLateSibling
 	}
 	current.IsTailing = p.isTailing.Load()

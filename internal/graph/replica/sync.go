@@ -13,6 +13,7 @@ type syncer struct {
 	loop      eventloop.Loop
 	store     *blockstore.Store
 	stages    *stagetrace.Recorder
+	latency   *syncLatency
 	onSync    func()
 	onFailure func(error)
 
@@ -21,15 +22,7 @@ type syncer struct {
 	// isStartDeferred means that start was called during the running fsync.
 	isStartDeferred bool
 	syncCount       uint64
-	// startedAt is of the last fsync, and duration of the last one that has ended.
-	startedAt time.Time
-	duration  time.Duration
-}
-
-// getInterval returns the time between fsyncs that leaves the disk mostly to the own log, whose fsyncs delay appends.
-func (s *syncer) getInterval() time.Duration {
-	const intervalPerDuration = 4
-	return intervalPerDuration * s.duration
+	startedAt       time.Time // of the last fsync
 }
 
 // start writes the step's groups and starts an fsync unless one is running.
@@ -52,7 +45,8 @@ func (s *syncer) start() {
 		isMetadataDue, err = s.store.SyncLog()
 		s.stages.Record(stagetrace.Event{Stage: stagetrace.SyncEnded})
 	}, func() {
-		s.isSyncing, s.duration = false, s.loop.Now().Sub(s.startedAt)
+		s.isSyncing = false
+		s.latency.record(s.loop.Now().Sub(s.startedAt))
 		s.syncCount++
 		if err != nil {
 			s.onFailure(err)

@@ -60,6 +60,8 @@ type ticker struct {
 	ownRangeTrigger *eventloop.Trigger
 
 	tickState
+	// syncedNumber is the last tick in which an fsync was due.
+	syncedNumber uint64
 	// idleSince is when the last tick, or a wait for an fsync, ended.
 	startedAt, idleSince time.Time
 	// cancelSyncWait is nil unless a step waits for an fsync.
@@ -247,7 +249,8 @@ func (t *ticker) finishTick(startedAt time.Time) {
 		isBusy = t.sender.sendToLinks(true, &t.tickState, startedAt) || isBusy
 		isBusy = t.sender.sendToLinks(false, &t.tickState, startedAt) || isBusy
 	}
-	if !t.isContinuous || !t.pacing.mayDefer(t.syncer.startedAt, t.syncer.getInterval(), startedAt) {
+	if !t.isContinuous || t.pacing.isSyncDue(t.syncedNumber, t.number) {
+		t.syncedNumber = t.number
 		t.syncer.start()
 	}
 	now := t.loop.Now()

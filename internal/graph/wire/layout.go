@@ -259,6 +259,7 @@ func (m *Pace) code(c *codec) {
 	c.CodeBounded(&m.TickMilliseconds, MaxTickMilliseconds, "time between frames")
 	c.CodeInteger(&m.RangeRate)
 	c.CodeBounded(&m.DelayMilliseconds, MaxTickMilliseconds, "processing delay")
+	c.CodeBounded(&m.SyncMilliseconds, MaxTickMilliseconds, "time between fsyncs")
 	c.CodeBool(&m.IsTailing)
 	c.CodeBool(&m.HasLateSibling)
 }

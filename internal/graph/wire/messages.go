@@ -128,6 +128,8 @@ type Pace struct {
 	RangeRate uint64
 	// DelayMilliseconds tells a sibling the sender's sustained delay. It is zero on links to other organizations.
 	DelayMilliseconds uint64
+	// SyncMilliseconds tells a sibling the time between fsyncs that the sender's disk needs. It is zero on other links.
+	SyncMilliseconds uint64
 	// IsTailing says that the sender takes all blocks from one of its siblings, and wants few frames.
 	IsTailing bool
 	// HasLateSibling tells a tailing sibling that the frames of the third node are overdue.

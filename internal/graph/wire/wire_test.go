@@ -33,7 +33,10 @@ func listSampleMessages() []Message {
 		&Heads{IDs: []block.ID{id}},
 		&Probe{},
 		&Clock{Milliseconds: 86_400_000, IsBulk: true},
-		&Pace{TickMilliseconds: 5, RangeRate: 7500, DelayMilliseconds: 40, IsTailing: true, HasLateSibling: true},
+		&Pace{
+			TickMilliseconds: 5, RangeRate: 7500, DelayMilliseconds: 40, SyncMilliseconds: 15,
+			IsTailing: true, HasLateSibling: true,
+		},
 		&Tick{Number: 7, NextMilliseconds: 20},
 		&Report{HasPeers: true},
 		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},
