@@ -79,6 +79,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 	active := s.active
 	if active.size == fileHeaderBytes {
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
+		active.staggerJournalSyncs(headers[0].storedAt)
 	}
 	s.buffer = slices.Grow(s.buffer, groupBytes) // Growth in steps would touch five times the memory.
 	s.versions[committedLevel]++

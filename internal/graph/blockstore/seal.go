@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
 )
@@ -21,6 +22,12 @@ type metadataWork struct {
 	segment     *segment
 	journalSize int64
 	isEnded     bool
+}
+
+// staggerJournalSyncs moves the first sync of a new segment's journal forward, by an amount that the nanoseconds of storedAt
+// decide. All nodes store the same ranges, so those that share a disk would sync together. See journal/shared-disk.md.
+func (s *segment) staggerJournalSyncs(storedAt int64) {
+	s.queuedJournalSize = -int64(rand.NewPCG(uint64(storedAt), 0).Uint64() % journalSyncBytes)
 }
 
 // queueMetadata returns the length of dueMetadata. The caller holds syncMu.

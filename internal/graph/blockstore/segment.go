@@ -78,7 +78,7 @@ type segment struct {
 
 	// Guarded by Store.syncMu. SyncMetadata uses journal once the segment is queued for it.
 	journal vfs.File
-	// queuedJournalSize is how much of the journal is synced or queued for SyncMetadata.
+	// queuedJournalSize is how much of the journal is synced or queued for SyncMetadata. It starts below zero.
 	journalSize, queuedJournalSize int64
 }
 
