@@ -81,16 +81,14 @@ func Run(ctx context.Context, options Options) (*result.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	// On a small machine, the nodes wait for whatever CPU time this process takes.
-	if options.Run.MachineCount > 1 || t.Workload.HasSimulatedMembers() {
-		debug.SetGCPercent(400)
-	}
 	r := &runner{options: options, trial: t, generators: map[int]*load.Generator{}, meters: map[*testbed.Node]*meter{}}
 	r.record = &result.Machine{Index: max(0, options.Testbed.Placement.Index), Findings: &t.Findings}
 	if r.testbed, err = testbed.New(ctx, t, options.Run.Settings, options.Testbed, options.Logger); err != nil {
 		return nil, err
 	}
 	defer r.testbed.Close()
+	// Each collection delays the clients and links in this process, and takes the cores that the nodes need.
+	debug.SetGCPercent(400)
 	if err := r.start(ctx); err != nil {
 		return nil, err
 	}
