@@ -26,7 +26,7 @@ has the construction, and [performance.md](../docs/performance.md#inbox) the fig
 ## What was checked
 
 - Twelve faults were planted in the plan, the search and the binding. One survived, an unpublished rejection, and got its test.
-- A script that was written from format.md alone reproduces `inbox.json`.
+- A script that was written from format.md alone reproduced `inbox.json`. The author of the tag pairs wrote another, which reproduces their tags and salts.
 - Of 73 rewritings of a trade list as spreadsheets save them, 40 read the same and 32 are refused with their cause. None is misread, and
   one has no rows.
 - A second model tried to break it, and found bugs 890 to 892. Of 400 trades none committed twice through a key replacement at each side
@@ -53,10 +53,20 @@ instead of 16, and each mark 12 instead of 16. A proposer could always choose th
 |---|---|
 | No second tag on verdicts, with the mark inside the first | The verdict tag is released, and one tag beside a proposal's two shows the role |
 | A fixed prefix for tags that are not indexed | It also costs 8 bytes, and needs a rule that no verdict may have it |
-| Trying only the proposer's newest key | A rotation can overtake a call, and a bound in sequences would be a new rule for a third of the gain below |
+| Trying only the proposer's newest key | A rotation can overtake a call, so it needs a new rule, and the tests are now a fifth of the search |
 | Taking the tags from the ingest path | Reading the log again is 0.003 core, and a restart or a new key needs that search anyway |
 
 The search then took 0.021 core in one profile, half of it in the four tests of each address. A `Probe` that keeps the cipher's buffers, in place of a `sync.Pool`, and AES-128 cut a test from 44 to 12 ns.
+
+| Cores per node, `peak.sh`, three alternating runs | Search | Whole index | Both, beyond one tag |
+|---|---|---|---|
+| One tag, no inbox | 0 | 0.033, 0.030, 0.041 | |
+| Before | 0.018, 0.014, 0.015 | 0.061, 0.055, 0.051 | 0.037 |
+| Shared prefix alone, one profile and one run | 0.021 | 0.041 | |
+| With the `Probe` | 0.009, 0.010, 0.010 | 0.030, 0.037, 0.036 | 0.009 |
+| And a watch | 0.022, 0.024, 0.026 | 0.042, 0.036, 0.040 | 0.029 |
+
+The median node as a whole took 0.024 core more than with one tag. The other 0.015 is noise and the larger headers, which every node receives, hashes and stores; I did not separate those.
 
 ## What is left
 

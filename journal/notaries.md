@@ -31,7 +31,7 @@ signature in a sparse network, which is 87 kB of base64 for each notary. `Range.
 - `experiments/notaries/peak.patch` makes one real organization and two of 299 simulated ones notaries at 45,000 blocks/s. In three alternating pairs of runs
   on four shared cores, the median node took 0.313, 0.318 and 0.303 core without them, and 0.301, 0.311 and 0.328 with them. The leader took 0.361, 0.364
   and 0.349, against 0.359, 0.372 and 0.379. The bytes on the links varied by a third between equal runs, so the share is that of the signed ranges.
-- `experiments/notaries/edit_proof.py` gives both verifiers 46,006 edits of the largest of 100 proofs from such a run: one bit of each byte, and the removal of each attestation. Both refuse all.
+- `experiments/notaries/edit_proof.py` gives both verifiers 44,378 edits of the largest of 300 proofs from three such runs: one bit of each byte, and the removal of each attestation. Both refuse all.
 - The same model wrote both verifiers' stamps, so they are less independent than the rest. A test compares their readings of 2,057 typed times, and found one difference.
 
 ## Expiry

@@ -12,6 +12,8 @@ opens. Its votes then release the trade, or do not. The same holds after the pro
 
 **Rejected.** The deadline in the proposal's tag, which has no byte left. An error that only names the remedy.
 
+**Cost.** Only a trade with a lost block searches. If no minute opens it, a call takes 0.09 s with 200 bytes of terms, 0.40 s with 16 KiB and 0.33 s with 1 MiB.
+
 **Left.** A submission that also changes the terms or the notaries is `already_exists` until the old one is repeated. Terms above 16 KiB shorten the 14 days in proportion.
 
 **Test.** matching `TestTradeWithALostApprovalTakesALaterDeadlineOnlyOnceItHasExpired`.
