@@ -82,4 +82,4 @@ The last step, with the counter and the check, took that node from 0.115 to 0.09
 
 - **The margins are thin.** The leader's loop takes 0.4 core and its 1,000 appends/s 0.2 more than a follower, so a host that withholds 0.1 of its 32 cores fails the CPU time. With 3,000 members, the acknowledgement's p99 varies from 17 to 20.4 ms on a quiet host, for no known reason.
 - Signatures are 0.15 core at 7,000 ranges/s. Tables of 4 bits for all 3,000 keys would save about 0.03 by calculation, for 75 MiB more. Verifying once per organization would save 0.1, but a node would trust its siblings.
-- **One slow node still keeps the whole mesh at the base rate**, and among 9,000 real nodes there will always be one. These figures are best cases until a slow node can take ranges merged over seconds.
+- **One slow node still keeps the whole mesh at the base rate**, and among 9,000 real nodes there will always be one. [slow-minorities](slow-minorities.md) has since changed that, and the margins.
