@@ -167,8 +167,8 @@ func TestDisasterWithTwoMillionRecordsEndsWithinAMinute(t *testing.T) {
 				_, err := o.api.GetContent(ctx, &lacev1.GetContentRequest{Id: last})
 				return err
 			},
-			"the first read of an archived block": func(ctx context.Context) error {
-				_, err := o.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: first})
+			"the first list of the oldest blocks": func(ctx context.Context) error {
+				_, err := o.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{})
 				return err
 			},
 		})
