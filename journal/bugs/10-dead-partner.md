@@ -14,6 +14,8 @@
   `restart_right_after_sibling_dies.py` in `testdata/known-issues` use SIGKILL, and are expected to fail.
 - **In seeds.** In 8004345 and 8009815 (at 009f6e02), a node promises just as the faults end, because its link to the third is not back yet. The run
   kills its partner 0.2 s later, when all three report that they are ready. With the kill 1 s later both pass. `partner_dies_as_third_returns.py` is that case.
+  Seed 9603405 (at bc11860d) is the same, 0.25 s after the faults. That kill is outside the [fault model](../../docs/fault-model.md#pairing), and the proof below shows that no protocol survives it.
+  So a seed now requires the pairing to end within 2 s, which nothing checked before, and only then kills a partner for good. It still kills the third node at once.
 - **Failed attempts.** None in code.
 - **Cost.** A stop takes a round trip more, and up to 5 s beside a sibling that has just failed.
 

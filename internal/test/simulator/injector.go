@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -390,11 +391,34 @@ func (i *injector) appendBurst(target *Node) func() {
 	return func() {}
 }
 
+// releaseTimeout bounds how long a pairing may outlast the convergence after the third node's return.
+const releaseTimeout = 2 * time.Second
+
+// mayBePartner reports that a sibling is pairing, unless both are and this node is not.
+func (n *Node) mayBePartner() bool {
+	pairing := slices.DeleteFunc(n.organization.listRunning(), func(node *Node) bool {
+		return !node.Core().Sequencer.Status().HasPairingState
+	})
+	if slices.Contains(pairing, n) {
+		return len(pairing) > 1
+	}
+	return len(pairing) == 1
+}
+
 // checkDegradedService requires appends and convergence while one node of some
 // organizations stays down. The same node index is down everywhere, because
 // links join equal indexes, and two indexes remain.
 func (i *injector) checkDegradedService() {
 	nodeIndex := i.random.IntN(len(i.victim.Nodes))
+	// The fault model excludes the death of a partner before its release, which is bug 10.
+	i.WaitUntil(releaseTimeout, "the end of a pairing", func() error {
+		for _, organization := range i.ListHonest() {
+			if node := organization.Nodes[nodeIndex]; node.mayBePartner() {
+				return fmt.Errorf("a sibling of %v has a promise or a voucher", node)
+			}
+		}
+		return nil
+	})
 	for _, organization := range i.ListHonest() {
 		if node := organization.Nodes[nodeIndex]; node.mayLoseDisk() && (organization == i.victim || i.random.IntN(2) == 0) {
 			i.counts["lasting node failure"]++
