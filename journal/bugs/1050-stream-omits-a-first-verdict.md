@@ -8,5 +8,6 @@
 - **Wrong guess.** That a failover stalled the stream. No fault is needed. The test named the stream only because its goroutine was the first to see the timeout; it now reports the decision that waits.
 - **Fix.** Only a member that was not followed at the step's start gets a late head. It becomes a counterparty once the step has succeeded.
 - **Test.** decisions `TestStreamDeliversAFirstBlockThatArrivesWhileAStepReadsRecords`, which fails without the fix, and `TestStreamFollowsACounterpartyWhoseFirstStepHasFailed` for its second half.
-  With 60 ms of sleep in that window, the end-to-end test lost a verdict in 1 of 28 runs before, and in none of 123 after.
+  With 60 ms of sleep in that window, the end-to-end test lost a verdict in 1 of 28 runs before, and in none of 123 after. Without the sleep, and with [bug 1051](1051-starting-node-hides-refusals.md) fixed,
+  119 runs passed, and 33 under the race detector. 313 with random seeds had no wrong or missing answer.
 - **Cost.** None.
