@@ -45,9 +45,16 @@ type search struct {
 	keys []refindex.Key
 }
 
+// searchKey has all that a search depends on, because the inbox evaluates a block under an assumed salt and rule.
 type searchKey struct {
-	proposal block.Hash
-	member   block.MemberID
+	proposal    block.Hash
+	termsSalt   block.Salt
+	hasNotaries bool
+	member      block.MemberID
+}
+
+func newSearchKey(proposal *decision.Proposal, member block.MemberID) searchKey {
+	return searchKey{proposal.ID.Hash, proposal.TermsSalt, proposal.HasNotaries(), member}
 }
 
 // finder looks verdicts up by their tags. It continues recent searches instead of repeating them, so
@@ -108,7 +115,7 @@ func (f *finder) find(
 	// The searches that ended at one position continue in one query.
 	outdated := map[refindex.Position]map[block.MemberID]*search{}
 	for _, member := range members {
-		cached := f.loadSearch(searchKey{proposal.ID.Hash, member})
+		cached := f.loadSearch(newSearchKey(proposal, member))
 		headSequence := f.view.Head(member).Sequence
 		if !f.view.HasForks(member) &&
 			(hasLastAnswer(proposal, cached.answers, member) || cached.headSequence == headSequence) {
@@ -178,7 +185,7 @@ func (f *finder) continueSearches(
 			if !page.HasMore {
 				covered.headSequence = result.headSequence
 			}
-			f.storeSearch(searchKey{proposal.ID.Hash, member}, covered)
+			f.storeSearch(newSearchKey(proposal, member), covered)
 		}
 		maps.DeleteFunc(unfinished, isAnswered)
 	}
