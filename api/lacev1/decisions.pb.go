@@ -1050,7 +1050,8 @@ type ListVerdictsResponse struct {
 	// The elements of the request's members that have no verdict that counts.
 	PendingMembers []string `protobuf:"bytes,2,rep,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
 	// The elements that have rejected, cancelled or superseded. If there is none, but the decision is rejected,
-	// cancelled, superseded or disputed, the names of the members that have made it so.
+	// cancelled, superseded or disputed, the names of the members that have made it so. With notaries, a request for the
+	// proposer has none before their votes.
 	RefusingMembers []string      `protobuf:"bytes,3,rep,name=refusing_members,json=refusingMembers,proto3" json:"refusing_members,omitempty"`
 	State           DecisionState `protobuf:"varint,4,opt,name=state,proto3,enum=lace.v1.DecisionState" json:"state,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -234,19 +234,22 @@ func (s *decisionService) classifyMembers(
 	members []block.MemberID,
 	names []string,
 ) (pending, refusing []string) {
+	// A wait for the proposer is one for the outcome, and the votes can still commit after a rejection or a cancellation.
+	awaitsVotes := current.AwaitsVotes() && slices.Contains(members, current.ID.Creator)
 	for i, member := range members {
 		answer := current.FindAnswer(member)
 		// A dishonest proposer can sign a commit at any time, so only the state tells whether it holds.
 		isCommit := answer != nil && answer.Verdict == block.VerdictCommit
 		switch {
 		case current.HasNotaries() && current.State == decision.Committed && member == current.ID.Creator:
-		case answer == nil, isCommit && (current.State == decision.Pending || current.AwaitsVotes()):
+		case answer == nil, isCommit && current.State == decision.Pending,
+			awaitsVotes && answer.Verdict != block.VerdictApprove:
 			pending = append(pending, names[i])
 		case isCommit && current.State != decision.Committed, !isCommit && answer.Verdict != block.VerdictApprove:
 			refusing = append(refusing, names[i])
 		}
 	}
-	if len(members) > 0 && len(refusing) == 0 {
+	if len(members) > 0 && len(refusing) == 0 && !awaitsVotes {
 		for _, member := range listRefusing(current) {
 			refusing = append(refusing, s.getStanding().getName(member))
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -48,6 +49,43 @@ func checkWaitForCommit(t *testing.T, verdict block.Verdict, expectedRefusingCou
 	if len(response.GetPendingMembers()) != 0 || len(response.GetRefusingMembers()) != expectedRefusingCount {
 		t.Errorf("response after %s is {%v}, expected %d refusing members", verdict, response, expectedRefusingCount)
 	}
+}
+
+// A party can approve after its rejection, and the notaries can stamp a commit on another branch than the cancellation.
+func TestWaitForAProposerWithNotariesFailsOnlyAtTheirVotes(t *testing.T) {
+	for member, verdict := range map[int]block.Verdict{2: block.VerdictReject, 1: block.VerdictCancel} {
+		t.Run(verdict.String(), func(t *testing.T) { checkWaitForVotes(t, member, verdict) })
+	}
+}
+
+// checkWaitForVotes exposes the verdict of member, and then a stamp at the deadline.
+func checkWaitForVotes(t *testing.T, member int, verdict block.Verdict) {
+	const notary, proposer, party = 0, 1, 2
+	f, deadline := newFixture(t), block.GetMinute(time.Now())+60
+	members := f.network.Members
+	envelope := decision.Envelope{Rule: &decision.Rule{
+		Parties: []block.MemberID{members[party].ID}, RequiredApprovals: 1,
+		Deadline: deadline.GetStart(), Notaries: []block.MemberID{members[notary].ID},
+	}}
+	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+	f.chains[proposer].AppendHeader(block.Header{Commitment: record.Commitment(members[proposer].ID)})
+	id := f.chains[proposer].Head()
+	f.expose(f.chains[proposer].Publish())
+	disclosure := testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))
+	expectRefusal := func(awaited string, expected bool) {
+		t.Helper()
+		request := &lacev1.ListVerdictsRequest{Proposal: &lacev1.Proposal{Disclosure: disclosure}, Members: []string{awaited}}
+		response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
+		if len(response.GetRefusingMembers()) > 0 != expected || !expected && len(response.GetPendingMembers()) == 0 {
+			t.Errorf("response for %s after %s is {%v}, expected refusal to be %v", awaited, verdict, response, expected)
+		}
+	}
+
+	given := f.exposeReference(member, id, block.VerdictTag(record.Terms.Salt, id, members[member].ID, verdict))
+	expectRefusal("member-1", false)
+	expectRefusal("member-2", member == party)
+	f.exposeReference(notary, given, block.NewStampTags(deadline)...)
+	expectRefusal("member-1", true)
 }
 
 // The fake sequencer's receipts have no creator, so the record cannot be read back.
