@@ -48,6 +48,8 @@ type pacing struct {
 	processingDelay              atomic.Int64
 	publishInterval, publishHold atomic.Int64
 	isCatchingUp, isTailing      atomic.Bool
+	// isStarved means that the node takes packs for lack of CPU time, and has no faster sibling.
+	isStarved atomic.Bool
 }
 
 // GetProcessingDelay is the node's measure of load: how long it has recently taken to handle a range, beyond the wait

@@ -80,8 +80,9 @@ func (r *Replica) runMaintenance(now time.Time) {
 	// the first node's link has no room for the own chain's replication.
 	isInChain := fetches.IsSiblingFetching && r.table.Congestion.IsCongested(now)
 	r.pacing.isCatchingUp.Store(isLagging && !isInChain || r.table.Backlog.HasBacklog())
+	r.pacing.isStarved.Store(r.table.Backlog.IsStarved() && !r.pacing.isTailing.Load())
 	if tables, hasTables := r.options.Verifier.(interface{ PauseBuilds(isPaused bool) }); hasTables {
-		tables.PauseBuilds(r.table.Backlog.HasBacklog())
+		tables.PauseBuilds(r.table.Backlog.HasBacklog() || r.pacing.isStarved.Load())
 	}
 	r.oldPointers.Advance(now)
 	r.tips.advance(r.options.Store.Durable(), r.getTipLimit, r.table.Traffic.GetMeshRate(), now)

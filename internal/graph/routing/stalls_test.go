@@ -37,7 +37,7 @@ func TestPenaltyFollowsTheShareOfStalls(t *testing.T) {
 	}
 }
 
-func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
+func TestStarvedNodeTakesPacksUntilItsLagAndSustainedDelayAreShort(t *testing.T) {
 	f := newFixture(t)
 	f.addPeer("parent", 30)
 	f.addPeer("standby", 90).isStandby = true
@@ -56,9 +56,14 @@ func TestStarvedNodeTakesPacksUntilItsLagIsShort(t *testing.T) {
 	f.expectSubscriptions("parent")
 	runWithDelay(starvedDelay*time.Millisecond, time.Second)
 	f.expectSubscriptions()
+	f.OwnDelay.SetTransient(true)
 	runWithDelay(slowDelay, 2*starvationRetention)
 	f.expectSubscriptions()
 	f.SetProgress(creatorIndex, 10, 10)
+	f.OwnDelay.SetTransient(false)
+	runWithDelay(slowDelay, 2*starvationRetention)
+	f.expectSubscriptions()
+	f.OwnDelay.SetTransient(true)
 	runWithDelay(slowDelay, 2*starvationRetention)
 	f.expectSubscriptions("parent")
 }

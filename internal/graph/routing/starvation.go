@@ -13,8 +13,9 @@ const (
 	starvationRetention = 1500 * time.Millisecond
 )
 
-// starvation tracks whether a node lacks the CPU time even for merged ranges. It then takes packs, and only a short
-// lag shows that it could afford ranges again. See journal/stalling-nodes.md.
+// starvation tracks whether a node lacks the CPU time even for merged ranges. It then takes packs, until both its lag and
+// its sustained delay are short. The node that fetches for its siblings has a short lag even without spare time.
+// See journal/stalling-nodes.md.
 type starvation struct {
 	isActive bool
 	seenAt   time.Time
@@ -27,7 +28,7 @@ func (s *starvation) update(t *Table, now time.Time) {
 	delay := t.OwnDelay.milliseconds
 	s.isActive = delay > 0 && now.Sub(s.seenAt).Abs() < starvationRetention
 	if delay >= starvedDelay || delay >= starvedBacklogDelay && t.Backlog.hasBacklog && t.Backlog.isLiveSuspended ||
-		s.isActive && isBehindBy(t.neighbors, t.Traffic.getLiveGap()/3) {
+		s.isActive && (!t.OwnDelay.isTransient || isBehindBy(t.neighbors, t.Traffic.getLiveGap()/3)) {
 		s.seenAt, s.isActive = now, true
 	}
 }
