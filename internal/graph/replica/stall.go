@@ -86,6 +86,8 @@ func (s *statusReporter) explainStall(unsyncedCount uint64) (cause StallCause, r
 		return StallFsync, fmt.Sprintf("%d blocks wait for the disk's fsync", unsyncedCount)
 	case s.ingester.isPaused():
 		return StallIngestPaused, "storing is paused for lack of disk space"
+	case isFetching && s.store.ExceedsWindow():
+		return StallFetch, fmt.Sprintf("the fetch from %s has delivered no new block, or waits for the archive", source)
 	case isFetching:
 		return StallFetch, fmt.Sprintf("the fetch from %s has delivered no new block", source)
 	case isSiblingFetching:
