@@ -135,8 +135,21 @@ A replacement fetches the last 768 MiB at either size, and the own log's transfe
 | No subscription replays the own chain, and its repair waited for the packs' inflow to decay | 4 of 14 restarts took 1.26 to 1.77 s. Now 1 of 14 takes 1.08, and the others 0.59 to 0.86 |
 | [A flood of old pointers led to packs](old-pointers.md#packs-undid-it) | |
 
+### Restarts and replacements again
+
+`replacement-20` now has an own log as large as that of `replacement-500`, and archives. On VMs its twelve replacements took 15.8 to 21.4 s, and three at 530 million blocks 17.4 to 18.7 s. The 44 s did not recur, and their logs are lost. In that run the own log took twice as long too,
+which suggests the host; the digests now have its steal time.
+
+Two of those twelve restarts took 1.05 and 1.23 s, of which 0.43 and 0.57 s passed before the storage was open. In a profile, a third of a restart's CPU time replays the unsealed segment, mostly to hash it. The ring keeps only the last third of those hashes, so the
+others now come from the journal: `BenchmarkOpenWithAFullSegment` went from 232, 213, 213 ms to 126, 166, 136. The rest is spread: the own log's replay 10%, the missed second's packs 15%, the roster 5%, key tables 4%.
+
+| Rejected | Why |
+|---|---|
+| Fetching 512 MiB instead of 768 after a skip | The same blocks can take more bytes at another node, so pointers that nobody paces would go to the store |
+| Not writing the unsealed segment again | A failed fsync leaves pages that Linux serves but never writes |
+
 **A new member** fetches twice as fast as it archives. Its packs wait while the log exceeds the window *and* the rest of the backlog exceeds the free space. Pacing at the window alone would halve every long catch-up
-that fits the disk, and would hold a restarted node for as long as the log drains after an outage. I tested this in the simulator only.
+that fits the disk, and would hold a restarted node for as long as the log drains after an outage. With 105 million blocks and 8 GiB for all three nodes it took 102 s, and at most 1,276 MiB each (one run, simulated peers).
 
 **Left:** A peer that serves one from its archive gives it all of its core.
 

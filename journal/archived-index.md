@@ -69,4 +69,18 @@ two of three passes over the bodies 0.003, sorting entries by value 0.002, AES 0
 |---|---|
 | The leader trusts its followers' read-back, 0.006 | It weakens the guard of [750](bugs/750-floor-passes-lost-objects.md) |
 | One buffer for all segments, 0.002 | An upload that has timed out can still be reading it |
-| A follower writes, and the other verifies | The leader would fall to 0.012, and the writer use 0.037 of its 0.08. It needs an election of the writer, and halves the drain. This is the next step |
+| A follower writes, and the other verifies | The leader would fall to 0.012, and the writer use 0.037 of its 0.08. I expected it to halve the drain. Built, below |
+
+### A follower writes
+
+The leader names one follower at each heartbeat, and commits what that proposes (`maintenance/archive_assignment.go`). The other follower verifies. This moves the work and saves none.
+
+| Cores with tags, on a VM; one profile of 200 s | Leader | Writer | Verifier |
+|---|---|---|---|
+| Limit | 0.03 | 0.08 | 0.08 |
+| Measured | 0.012 | 0.042 | 0.074 |
+
+- A follower answers only while it is not overloaded and has no problem with the archive. Without both answers the leader writes, for at least two minutes. So every lasting problem ends at the leader, whose timers of 30 minutes then run.
+  My first design rotated the writer whenever no commit came. In an outage that would have restarted those timers for ever.
+- The leader still verifies beside a busy follower, so a drain is as fast as before, and after a refusal, so one follower with a wrong setting cannot refuse every segment.
+- The verifier has little margin, and each further level of the index adds about 0.003. The leader could take every fourth segment, for 0.027.

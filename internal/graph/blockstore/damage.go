@@ -141,7 +141,7 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 		s.addDamage(number, "cannot be verified: "+cause.Error())
 		return damaged
 	}
-	replayed, err := s.files.replaySegment(number, g, nil, false)
+	replayed, err := s.files.replaySegment(number, g, nil, false, 0)
 	if err != nil {
 		return err
 	}

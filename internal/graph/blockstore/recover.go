@@ -216,7 +216,9 @@ func (f *fileSet) listFiles(directory string) (ids []fileID, err error) {
 // write. That also removes a torn tail, whose intact pages could otherwise
 // reappear behind later appends.
 func (r *recovery) recoverSegment(number uint32) error {
-	replayed, err := r.store.files.replaySegment(number, r.store.graph, &r.store.hashes, true)
+	// Of a whole segment, the ring would keep the hashes of about a third.
+	hashedBytes := int(r.store.segmentBytes / 3)
+	replayed, err := r.store.files.replaySegment(number, r.store.graph, &r.store.hashes, true, hashedBytes)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"errors"
+	"math"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -25,8 +26,10 @@ type replayedSegment struct {
 }
 
 // replaySegment applies a segment's records to the graph and, unless it is nil, to the ring. With usesJournal it
-// continues past corrupt records. It changes no file.
-func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing, usesJournal bool) (*replayedSegment, error) {
+// continues past corrupt records, and hashes at least the last hashedBytes. It changes no file.
+func (f *fileSet) replaySegment(
+	number uint32, g *graph, ring *hashRing, usesJournal bool, hashedBytes int,
+) (*replayedSegment, error) {
 	logData, err := f.readCompatible(fileID{number, logFile})
 	if err != nil {
 		return nil, err
@@ -44,10 +47,15 @@ func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing, usesJou
 	}
 
 	var group []descriptor
+	logBytes := len(bytes.TrimRight(logData, "\x00"))
 	for offset, isGroupDamaged := result.size, false; result.ending == nil; {
-		d, isIntact := describeRecord(logData, position{number, offset})
 		result.wasDiscardSynced = journal.seek(offset)
 		isDescribed := result.wasDiscardSynced && journal.current.offset == offset
+		var listed *descriptor
+		if isDescribed && logBytes-int(offset) > hashedBytes {
+			listed = &journal.current
+		}
+		d, isIntact := describeRecord(logData, position{number, offset}, listed)
 		if isIntact && isDescribed && journal.current.lastHash != d.lastHash {
 			journal, result.isJournalDamaged = &journalReader{}, true
 		}
@@ -72,7 +80,7 @@ func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing, usesJou
 	result.isJournalDamaged = result.isJournalDamaged || journal.sawCorruption
 
 	size := int(result.size)
-	result.discardedBytes = max(len(bytes.TrimRight(logData, "\x00"))-size, 0)
+	result.discardedBytes = max(logBytes-size, 0)
 	result.logData = append(logData, make([]byte, max(size-len(logData), 0))...)[:size]
 	f.appendHeader(result.logData[:0], logFile)
 	result.logChecksum = getLastChecksum(result.logData)
@@ -101,11 +109,19 @@ func (f *fileSet) readCompatible(id fileID) ([]byte, error) {
 	return data, nil
 }
 
-// describeRecord derives the descriptor of an intact record.
-func describeRecord(logData []byte, at position) (descriptor, bool) {
+// describeRecord derives the descriptor of an intact record. If listed is not nil and has the record's signature, it
+// supplies the last hash of an ordinary range, and the result has no others.
+func describeRecord(logData []byte, at position, listed *descriptor) (descriptor, bool) {
 	var decoded record
 	if int(at.offset) >= len(logData) || !decoded.decode(logData[at.offset:], at) {
 		return descriptor{}, false
+	}
+	if signed := &decoded.signed; listed != nil && listed.signature == signed.Signature &&
+		listed.creator == signed.Creator && listed.getFirst() == signed.First && listed.last == signed.Last() &&
+		len(listed.keyChanges) == 0 && decoded.flags&flagFork == 0 {
+		d := *listed
+		d.recordHeader, d.length, d.hashes = decoded.recordHeader, uint32(getRecordLength(&decoded.recordHeader, signed)), nil
+		return d, true
 	}
 	hashed, err := block.HashRange(decoded.signed)
 	if err != nil {
@@ -148,7 +164,7 @@ func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err 
 			}
 			continue
 		}
-		replayed, err := f.replaySegment(loadedThrough+1, g, nil, true)
+		replayed, err := f.replaySegment(loadedThrough+1, g, nil, true, math.MaxInt)
 		if err != nil {
 			return nil, 0, err
 		}
