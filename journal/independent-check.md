@@ -501,3 +501,30 @@ Neither needs tailing, so that test deserves as many new seeds as `TestSeeds`.
 | `Erase` with a continuous backup | 45 ms, and 3 s in a partition. 900 at once delay no append |
 
 The check `trades` was added then. Its author had read the inbox's code, so it is less independent than the others.
+
+## Tag pairs, reversals and the gateway's merged calls
+
+A model that had written none of them read the changes to decisions, the inbox, notaries and the gateway since `1df5a969`. Reading found two wrong answers, which are fixed:
+[1100](bugs/1100-inbox-search-hides-verdicts.md), reproduced on real stores, and [1101](bugs/1101-wait-fails-before-the-votes.md). The trials ran on real processes with both fixes, once each unless stated.
+[trials.patch](experiments/inbox/trials.patch) has them, and lets a member give any verdict at any time: `go test -vet=off ./internal/test/endtoend -run TestTrial -v`.
+
+| Tried | Result |
+|---|---|
+| 120 decisions with two parties and three notaries, whose rejections, approvals, commits and cancellations come in random orders, while each node of the three participants is killed once and one in each loses its states | 33 committed, 20 cancelled and 67 expired, as predicted, in the reads and lists of nine nodes, in three watches that move every 700 ms, and in each wait. No honest approval followed an own rejection, and no erasure preceded the votes. Both verifiers gave the same state and status, and no commit for an expiry |
+| Both sides of five trades are restored from before them: expired, expired and cancelled, open, committed, and committed after a reversal | The first two settle under a later deadline. The next two refuse it, and end in their first decision. The last stays committed at its proposer |
+| A node of `e5fe6420` indexes 30 trades, and is upgraded | Each is committed with two verdicts, before and after, and `lace check` passes. It refuses a proposal and a supersession with notaries, and stores nothing |
+| A forked and revoked notary's stamps are in the archive, on the main branch at one member and the side branch at another, whose states are rebuilt | All eight outcomes hold. Their bundles say `disputed`, since a verifier counts no vote of a revoked notary |
+| One gateway stream of 6,000 batches, with up to 4,096 records, 2.9 MB records, references, and repeated, conflicting, erased and invalid records, while the leader is killed 11 times | 44,499 records in order, with no second block. No refusal reached another record |
+| Six counterparties' first blocks are verdicts, with 60 ms of sleep in the window of [1050](bugs/1050-stream-omits-a-first-verdict.md) and moving cursors | No change is missing in 20 runs. Without that fix, all 6 runs lose some |
+| The README's demo and calls, and the examples of the inbox, notaries and decisions | All work as written |
+| 69 variants of a list of trades, as spreadsheets save them | 36 give the same terms, and none gives others. One has no rows; the other 32 are refused with their cause, such as `5,000`, `5.000E+03` and `15/03/2027` |
+
+The shorter hashes were only reasoned about:
+
+- Both tags of a proposal and of a verdict are pseudorandom beyond their common prefix, so they show no role. An index key includes the creator, so nobody can add to another member's lookups.
+- A counterparty can find two kinds with one hash at once, and two references in 2^48 steps. Either only makes two trades share their idempotency keys and marks, so the second is refused. A match compares the commitment, which covers both in full.
+- A mark of 96 bits is keyed, and only own blocks are searched for it.
+
+Two differences were left. The gateway fails a whole call or stream for a record that is too large for gRPC, where a node fails that record; the manual now says so. And the previous release words its refusal of notaries as "rule has 0 parties".
+
+Not tried: a forking proposer or party on real nodes, a notary that stamps dishonestly on real nodes, stepped clocks, timing as a side channel, floods of proposals, a full disk behind the gateway, the console, and 1051 beyond reading it.

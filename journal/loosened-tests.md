@@ -90,6 +90,21 @@ the same; the guard that went with its change left [a gap](bugs/1000-lost-propos
 | Workloads with `batch_size` | One call and goroutine per record | One `BatchAppend` per arrival | The generator starved its own link proxy. The nodes get the same records in fewer calls, so earlier figures of those workloads do not compare |
 | The benchmark's simulated members | Take a real organization's chain from its primary link at any distance | Up to a distance of 1 s | A real peer moves to a standby link when that node [tails](tailing.md) |
 
+### Since `c74f356c`
+
+A model that had written none of the changes read them, up to `87786bd3`. No workload, CI step or rule of `lacecheck` has changed. The tests of tags, marks, erasures, fencing, state copies, quotas and routing, and the model of votes,
+follow their code and are as strict or stricter. The decision benchmark's stream no longer reports its own timeout, but the step that waits does. The deleted expected failures of 38, 128, 423 and 1015 each have a regular test.
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| The simulator's lasting failure of a node | Kills any node right after the convergence | A partner only after its release, which must come within 2 s | Seed 9603405 failed, as [bug 10](bugs/10-dead-partner.md). The fault model already excluded it, and its expected failures remain |
+| replica `TestChangedRateTakesEffectSoonUnderLoad` and `TestMeshPublishesAtTheLowestRateOfItsNodes` | The lowest rate holds everywhere within 750 ms | `TestSlowNodesSetTheRateOnlyBeyondAFifthOfTheNeighbors` allows 1.5 s, and fails at 700 ms | A rate is [no longer relayed](slow-minorities.md) |
+| replica's `startTailing` | A node tails after 1 s of stalls | After 2 s | Tailing needs a sustained delay |
+| stamps `TestOnlyANotaryThatOmitsABusyMemberTakesALongSearch` and `TestLongSearchServesTheTargetsSuccessors` | A short search completes beside a stopped notary or creator, and for the successors of a target | Only the long one must, by the index or from summaries | A short search now has a fixed bound. The comparison with the model covers forks too |
+| client `TestProposalFailsIfTheNodeIgnoresItsNotaries` | The client detects ignored notaries, also of a supersession | Deleted. The end-to-end test has the refusal of a proposal only | [1091](bugs/1091-previous-release-ignores-notaries.md). `e5fe6420` refused a supersession too, in one trial |
+| `TestDisasterWithTwoMillionRecordsEndsWithinAMinute` | A local window of 64 MiB | The default window, beside 20 million other blocks | The minute is unchanged. The other disaster tests keep the small window |
+| `lacebench` on one machine without simulated members | Collects its garbage at 100% | At 400% | Its pauses counted as the nodes' latency. That improves `latency-20.json`, so compare only runs of one `lacebench` |
+
 ## Tests that passed without their fix
 
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have
