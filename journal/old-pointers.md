@@ -50,6 +50,7 @@ Pending ranges still expire after 5 s, and such a fetch follows. **A flood of 45
 | Fallback | Once a third of the creators have waited for 2 s, the archive delays everybody. For 10 s the node behaves as before: a pack's joined reads are several times faster than the gate's |
 
 `flood.json` now floods for 45 s. The other members' p99 from its start was **224 ms** instead of 10.6 s (one run on four shared cores, with 0.48 core per node). The nodes checked 270 to 330 pointers per second, and two tailed for 2 s each. I measured the rules only together.
+On VMs it was 127 and 160 ms. Those runs still fail their `duplicate_count`, since 7 and 13 of 59,683 appends referenced a held block of the flooder and stayed `unavailable`: 45,000 pointers take 281 s to release.
 In a flood of 80 s, a restart took 2.3 s, and the nodes were current as soon as a partition of 3 s ended.
 
 | Rejected | Why |
