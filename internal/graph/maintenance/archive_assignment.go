@@ -17,8 +17,8 @@ const (
 )
 
 // writerAssigner decides which node writes the archive. The leader has the least CPU time to spare, so one follower
-// writes and the other verifies, unless either is absent, overloaded or has a problem. The leader still commits. Two
-// writers would only waste an upload, since a commit names the checkpoint that it replaces.
+// writes and the other verifies, unless either is absent, behind, overloaded or has a problem. The leader still commits.
+// Two writers would only waste an upload, since a commit names the checkpoint that it replaces.
 type writerAssigner struct {
 	*archiver
 	// At the leader, writer is the follower that writes, or nil. availableAt has each follower's last answer.
@@ -63,13 +63,15 @@ func (w *writerAssigner) runHeartbeat() {
 		w.writer = siblings[w.assignmentCount%len(siblings)]
 	}
 	for _, sibling := range siblings {
-		sibling.SendNow(&wire.ArchiveAssignment{IsWriter: sibling == w.writer})
+		sibling.SendNow(&wire.ArchiveAssignment{IsWriter: sibling == w.writer, Checkpoint: []byte(w.committed.Encode())})
 	}
 }
 
 func (w *writerAssigner) handleAssignment(sender Neighbor, message *wire.ArchiveAssignment) {
 	w.leader, w.assignedAt, w.isAssigned = sender, w.Loop.Now(), message.IsWriter
-	if !w.IsOverloaded() && w.getProblem() == nil {
+	// A follower whose own log lags would continue a checkpoint that the leader has replaced.
+	if w.refreshCheckpoint(); string(message.Checkpoint) == w.committed.Encode() && !w.IsOverloaded() &&
+		w.getProblem() == nil {
 		sender.SendNow(&wire.ArchiveReadiness{})
 	}
 }

@@ -43,7 +43,11 @@ type ArchiveAnswer struct {
 }
 
 // ArchiveAssignment tells a follower, at each heartbeat of the leader, whether it writes the archive.
-type ArchiveAssignment struct{ IsWriter bool }
+type ArchiveAssignment struct {
+	IsWriter bool
+	// Checkpoint is the last one that the leader has applied.
+	Checkpoint []byte
+}
 
 // ArchiveReadiness answers an ArchiveAssignment if the follower can write or verify segments.
 type ArchiveReadiness struct{}
@@ -55,9 +59,13 @@ func (*ArchiveAssignment) messageType() byte { return typeArchiveAssignment }
 func (*ArchiveReadiness) messageType() byte  { return typeArchiveReadiness }
 func (*ArchiveProposal) messageType() byte   { return typeArchiveProposal }
 
-func (m *ArchiveAssignment) code(c *codec) { c.CodeBool(&m.IsWriter) }
-func (*ArchiveReadiness) code(*codec)      {}
-func (m *ArchiveProposal) code(c *codec)   { (*ArchiveOffer)(m).code(c) }
+func (m *ArchiveAssignment) code(c *codec) {
+	c.CodeBool(&m.IsWriter)
+	c.CodePrefixed(&m.Checkpoint, maxCheckpointBytes, "checkpoint length")
+}
+
+func (*ArchiveReadiness) code(*codec)    {}
+func (m *ArchiveProposal) code(c *codec) { (*ArchiveOffer)(m).code(c) }
 
 func (*ArchiveQuery) messageType() byte   { return typeArchiveQuery }
 func (*ArchiveAnswer) messageType() byte  { return typeArchiveAnswer }

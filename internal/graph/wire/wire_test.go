@@ -75,7 +75,7 @@ func listSampleMessages() []Message {
 		&ArchiveQuery{},
 		&ArchiveAnswer{Checkpoint: []byte{4}, Serial: 5},
 		&ArchiveDamage{Serial: 7},
-		&ArchiveAssignment{IsWriter: true},
+		&ArchiveAssignment{IsWriter: true, Checkpoint: []byte{4}},
 		&ArchiveReadiness{},
 		&ArchiveProposal{Previous: []byte{1}, Next: []byte{2, 3}},
 		&FetchCut{FetchID: 8},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/simnet"
 )
 
@@ -40,6 +41,28 @@ func TestFollowersWriteAndVerifyTheArchiveWhileBothRun(t *testing.T) {
 		t.Errorf("%v writes and %v verifies while %v is down, expected the leader %v", writer, verifier, absent, leader)
 	}
 	absent.Start()
+	stopLoad()
+	s.CheckFinalState()
+}
+
+func TestArchiveGrowsWhileTheWriterReceivesNoLogEntries(t *testing.T) {
+	t.Parallel()
+	s, stopLoad := startArchives(t)
+	o := s.Organizations[0]
+	var writer *Node
+	s.ObserveSiblingFrame = s.decodeFrames(func(from, _ *Node, message wire.Message) {
+		if _, isProposal := message.(*wire.ArchiveProposal); isProposal && from.organization == o {
+			writer = from
+		}
+	})
+	s.Clock.RunUntil(10*time.Second, func() bool { return writer != nil })
+	isolated, leader := writer.peer, o.FindLeader()
+	s.cluster.Partition(func(from, to network.Peer) bool { return from == isolated || to == isolated })
+	count := leader.CountFloorSegments()
+	if s.Clock.RunFor(20 * time.Second); leader.CountFloorSegments() < count+5 {
+		t.Errorf("the floor has risen from %d to %d, expected at least 5 more", count, leader.CountFloorSegments())
+	}
+	s.cluster.Partition(s.isBlocked)
 	stopLoad()
 	s.CheckFinalState()
 }
