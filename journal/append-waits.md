@@ -111,7 +111,7 @@ the proxy's round trip and the fsync, and the client's hold probably most of the
 
 `latency-20.json` waits for the one disk of its 60 nodes. They make 5,800 fsyncs per second of their own logs besides those of the graphs, each of which takes 1.8 ms, and over 4 ms in 3% of the cases.
 An append waits for up to two on each of two nodes. The p99 was 15.0 and 15.6 ms before, 11.9 and 16.1 after, and **6.8 on tmpfs**. The hosts withheld 0.7 to 2.2 cores in those runs, and the
-generator alone was 2 to 3 ms late at p99. `7f7faf77` had 14.3, 16.6 and 14.1, so **that limit is still missed**.
+generator alone was 2 to 3 ms late at p99. `7f7faf77` had 14.3, 16.6 and 14.1, so that limit was still missed. [shared-disk](shared-disk.md#the-graphs-fsyncs-give-way) continues from here.
 
 ## What remains
 

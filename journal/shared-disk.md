@@ -66,7 +66,7 @@ at 2.5 and more.**
 ### Counted
 
 [trace_kernel.py](experiments/shared-disk/trace_kernel.py) on `latency-20.json`, 1.5 s each, for all 60 nodes and 3,000 appends per second. The second column had one graph fsync in four ticks, staggered journals
-and a host that withheld 5.8 cores, against 1.6.
+and a host that withheld 5.8 cores, against 1.6. In both, and in the second row of the options, the switches made all logs grow at the same sizes, which is slightly worse than the product.
 
 | Per second; duration p50 / p99 in ms | Before | After | Needed |
 |---|---|---|---|
@@ -114,7 +114,7 @@ Alternately, the unchanged workloads with their whole audits.
 | `latency-20` (130, 10) | 6.3: **153, 28**; 6.3: **159, 29**; 1.9: 129, **16** | 2.5: 129, **11.8**; 7.2: **162, 28**; 0.1: 119, 7.2 |
 | `peak-30` (300, 20) | 2.5: 279, **55** | 0.5: 162, 18.1; 2.8: 257, **44**; 0.7: 167, 16.3 |
 
-Five earlier runs of `latency-20.json` with the switches, two of them shortened, all passed: at 0.05 to 1.3 cores withheld, with 121 to 127 and 5.8 to 9.9 ms.
+Five earlier runs of `latency-20.json` with the switches, two shortened and three mostly at a fixed every third tick, all passed: at 0.05 to 1.3 cores withheld, with 121 to 127 and 5.8 to 9.9 ms.
 
 ### What stands in the way
 
