@@ -189,10 +189,29 @@ func (v View) PrefetchHashes(ids []block.ID) error {
 		_, isFetched := v.store.fetched.find(id.Creator, id.Sequence)
 		return number != archive.MainBranch || isFetched || v.IsRecentMainBlock(id)
 	}), func(cached []block.ID) {
-		for _, id := range cached {
-			_, _ = v.readHashBelowFloor(f, id.Creator, id.Sequence) // The caller meets an error again.
+		if v.level == committedLevel || v.keepsArchivedHashes {
+			f.keepHashes(&v.store.fetched, cached)
 		}
 	})
+}
+
+// keepHashes adds the hashes of blocks that are on the main branches of store and archive. It hashes each range once,
+// and ends at an error, which the reader of that hash meets again.
+func (f *floor) keepHashes(fetched *fetchedHashes, ids []block.ID) {
+	var hashed *block.HashedRange
+	for _, id := range slices.SortedFunc(slices.Values(ids), block.ID.Compare) {
+		if hashed == nil || hashed.Creator != id.Creator || hashed.Last() < id.Sequence {
+			entry, err := f.reader.ReadEntry(f.state.FindChain(id.Creator), archive.MainBranch, id.Sequence)
+			if err == nil {
+				hashed, err = block.HashRange(entry.Range)
+			}
+			if err != nil {
+				return
+			}
+		}
+		hash, _ := hashed.HashAt(id.Sequence)
+		fetched.put(id.Creator, id.Sequence, hash)
+	}
 }
 
 // IsBelowFloor reports whether a creator's main-branch block at sequence is read from the archive.
