@@ -15,8 +15,13 @@ import (
 // A range that waits for the archive leaves its pack for the gate, with the ranges that depend on it, and the others are
 // stored at once. If the gate cannot take it, as with a fork, the fetch waits. See journal/old-pointers.md.
 
-// archiveRetryDelay separates the attempts of a fetch that waits for the archive.
-const archiveRetryDelay = 20 * time.Millisecond
+const (
+	// archiveRetryDelay separates the attempts of a fetch that waits for the archive.
+	archiveRetryDelay = 20 * time.Millisecond
+	// A pack waits at most maxFloorWait for the floor to rise, unless it would leave less than spareSegmentCount segments
+	// of free space.
+	maxFloorWait, spareSegmentCount = fetchTimeout / 2, 8
+)
 
 // ArchiveWaits is the gate's part in a pack that needs the archive.
 type ArchiveWaits interface {
@@ -80,8 +85,13 @@ func (c *fetch) hasOutdatedLimit(waits ArchiveWaits) bool {
 
 // outrunsArchive reports that the log exceeds its window, and that the disk has no room for the rest of a backlog. Packs
 // then wait for the floor to rise, since a full disk would stop appends too. A backlog that fits is stored at full speed.
-func (o *FetcherOptions) outrunsArchive(source *Source) bool {
+func (o *FetcherOptions) outrunsArchive(source *Source, now time.Time) bool {
 	if !o.Store.ExceedsWindow() {
+		return false
+	}
+	// The floor itself can need the next pack, since the archive has the writer's groups in the writer's order.
+	if now.Sub(source.fetch.progressAt).Abs() >= maxFloorWait &&
+		o.Space.HasSurplus(spareSegmentCount*o.Store.GetSegmentBytes()+int64(o.Host.Roster().Settings().MaxGroupBytes)) {
 		return false
 	}
 	lead := min(source.neighbor.Lead(), math.MaxInt64/expectedBlockBytes)

@@ -229,7 +229,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
 	if !current.isCommitPosted && current.hasWork(now) && !isOverdrawn &&
-		f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes && !f.options.outrunsArchive(source) {
+		f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes && !f.options.outrunsArchive(source, now) {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -92,4 +93,26 @@ func TestBacklogThatExceedsTheDiskWaitsForTheArchive(t *testing.T) {
 	o.SetStoreDown(false)
 	s.Clock.RunUntil(time.Minute, func() bool { return o.Nodes[1].IsExposing(head) }) // The link needs 16 s.
 	s.waitForExposure(head, o)
+}
+
+// The nodes receive different packs, and one pack exceeds the window. So the verifier of an archive segment can need a
+// further pack before it may delete anything.
+func TestBacklogThatWaitsForTheArchiveEndsWithASmallWindow(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{
+		OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{1}, HasArchives: true, SegmentBytes: 32 << 10,
+		WindowBytes: 64 << 10, Link: simnet.Options{BytesPerSecond: 400 << 10},
+	})
+	o, holder := s.Organizations[0], s.Organizations[2]
+	ranges, head := s.Organizations[1].signChain(200_000)
+	holder.loadRanges(ranges)
+	holder.Start()
+	s.WaitUntil(2*time.Minute, "the end of the backlog", func() (err error) {
+		for _, node := range o.Nodes {
+			if node.space.SetMeasurement(diskspace.Measurement{AvailableBytes: 5 << 20}); !node.IsExposing(head) {
+				err = fmt.Errorf("%v lacks block %s, and reports %q", node, head, node.getArchiveProblem())
+			}
+		}
+		return err
+	})
 }
