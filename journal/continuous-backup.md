@@ -37,8 +37,8 @@ Two organizations on four cores, the archive in a local directory:
 | Their restore on all three nodes, two runs | 5 s, and ready after 16 s |
 | An erasure among them reaches the backup | Within 2 s, three times |
 
-[performance.md](../docs/performance.md#disasters) has the figures with a remote store. The first seven of those runs found [bug 990](bugs/990-restore-undoes-the-last-erasure.md);
-the restore of 2 million records and the CPU time were measured just before its fix. The graph of that restore had only those records, and the store had no TLS.
+[performance.md](../docs/performance.md#disasters) has the figures with a remote store. The first seven such runs found [bug 990](bugs/990-restore-undoes-the-last-erasure.md).
+The store has no TLS. [restore-time](restore-time.md) has the restores beside a large graph.
 
 ## In the simulator
 
