@@ -188,7 +188,7 @@ groups:
         labels: { severity: warning }
         annotations: &disk_annotations
           summary: 'The disk of {{ $labels.instance }} has {{ $value | printf "%.0f" }} days left.'
-          action: Enlarge the data directory's file system. Headers are never pruned.
+          action: Enlarge the data directory's file system, or add an archive. Without one, the node keeps every header.
 
       - alert: LaceDiskFillsSoon
         expr: instance:lace_disk_left:days < 2

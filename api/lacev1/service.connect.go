@@ -411,7 +411,7 @@ type LaceServiceClient interface {
 	WatchDecisions(context.Context, *WatchDecisionsRequest) (LaceServiceWatchDecisionsClientStream, error)
 	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: decide.
 	RecordVerdict(context.Context, *RecordVerdictRequest) (*RecordVerdictResponse, error)
-	// ListVerdicts returns each member's first verdict on a proposal.
+	// ListVerdicts returns each member's first verdict on a proposal. With notaries, an approval takes precedence.
 	// Right: read_headers, and read_content if the request has no disclosure.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.
@@ -674,7 +674,7 @@ type LaceServiceHandler interface {
 	WatchDecisions(context.Context, *WatchDecisionsRequest, LaceServiceWatchDecisionsServerStream) error
 	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: decide.
 	RecordVerdict(context.Context, *RecordVerdictRequest) (*RecordVerdictResponse, error)
-	// ListVerdicts returns each member's first verdict on a proposal.
+	// ListVerdicts returns each member's first verdict on a proposal. With notaries, an approval takes precedence.
 	// Right: read_headers, and read_content if the request has no disclosure.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.

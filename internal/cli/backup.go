@@ -41,7 +41,7 @@ organization's content, unencrypted, and no key. The token needs the rights admi
 	omitsGraph := command.Flags().Bool(
 		"without-graph",
 		false,
-		"leave out the shared graph, which a restored node fetches from peers",
+		"leave out the shared graph, which a restored node takes from the archive or from peers",
 	)
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {

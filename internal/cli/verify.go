@@ -35,8 +35,9 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		Long: "Check a proof bundle offline against the genesis file, and print what it proves.\n\n" +
 			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.\n\n" +
 			"The exit status is 1 for an invalid proof. It is 3, after the report, if a commit is not shown to meet its rule,\n" +
-			"the claim rests on a revoked member's key, a record that bounds the period is days away from it, a part\n" +
-			"that --require names is withheld, or too few of --notaries have stamped the block before --before.",
+			"the notaries' votes do not prove the outcome, the claim rests on a revoked member's key, a record that bounds\n" +
+			"the period is days away from it, a part that --require names is withheld, or too few of --notaries have\n" +
+			"stamped the block before --before.",
 		Args: cobra.ExactArgs(1),
 	}
 	source := addRosterFlags(command)

@@ -88,13 +88,15 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitFlag("archive_failed", "Whether the archive or the second directory fails or is damaged.",
 		archive.Problem != "" || s.Core != nil && s.Core.Store.ArchiveErr() != nil)
 	e.emitGauge("archive_segments", "Committed segments of the archive.", float64(archive.SegmentCount))
-	e.emitGauge("archive_only_segments", "Those of them that the node reads there.", float64(archive.FloorSegmentCount))
+	e.emitGauge("archive_only_segments", "Committed segments that the node reads only from the archive.",
+		float64(archive.FloorSegmentCount))
 	var backupAge time.Duration
 	if s.BackupAge != nil {
 		backupAge = *s.BackupAge
 	}
 	e.emitFlag("continuous_backup", "Whether the node has a continuous backup of the records.", s.BackupAge != nil)
-	e.emitGauge("backup_age_seconds", "For how long records and erasures have not reached it.", backupAge.Seconds())
+	e.emitGauge("backup_age_seconds", "How long records and erasures have not reached the continuous backup.",
+		backupAge.Seconds())
 	e.emitFlag("discarded_data", "Whether the data directory keeps content from before a restore.", s.HasDiscardedData)
 	e.emitFlag("disk_full", "Whether the node has released its reserve, and stores no more blocks.", s.IsDiskFull)
 	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {
