@@ -1,5 +1,7 @@
 # A slow node tails a sibling
 
+The rules for the start, the source and the rounds [have changed since](second-holders-under-stalls.md).
+
 ## Problem
 
 On [495 VMs](slow-nodes-on-495-machines.md), 99% of the nodes had a block within 330 ms at p99, and the last after 1,200. That node's VM lost 260 to 570 ms per second
