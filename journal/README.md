@@ -30,7 +30,7 @@ convergence of connected honest organizations within 10 s.
 | Catch-up and overload | [design-reconciliation](design-reconciliation.md), [catch-up-packs](catch-up-packs.md), [partition-stalls](partition-stalls.md), [catch-up-pipeline](catch-up-pipeline.md), [catch-up-modes](catch-up-modes.md), [parallel-fetch](parallel-fetch.md), [ceiling](ceiling.md), [overload](overload.md), [busy sources](busy-sources.md) |
 | Block storage | [design-block-log](design-block-log.md), [block-index](block-index.md), [block-repair](block-repair.md), [segment-repair](segment-repair.md), [sealed-history](sealed-history.md), [archive](archive.md), [archived-index](archived-index.md), [state-copy](state-copy.md), [old-pointers](old-pointers.md), [archive-failures](archive-failures.md), [reference-index](reference-index.md), [store-cpu](store-cpu.md), [history-independence](history-independence.md) |
 | API and console | [api-calls](api-calls.md), [api-pages](api-pages.md), [call-stream](call-stream.md), [append-transport](append-transport.md), [client-overload](client-overload.md), [read-priority](read-priority.md), [hedged-reads](hedged-reads.md), [negative-answers](negative-answers.md), [read-barriers](read-barriers.md), [pushed-heads](pushed-heads.md), [slow-node-serves](slow-node-serves.md), [shared-feed](shared-feed.md), [import-order](import-order.md), [web-console](web-console.md), [explaining-slowness](explaining-slowness.md), [gateway](gateway.md), [access-control](access-control.md), [member-reachability](member-reachability.md) |
-| Testing and measurement | [design-deterministic-core](design-deterministic-core.md), [simulator](simulator.md), [simulated-cpu](simulated-cpu.md), [independent-check](independent-check.md), [library-review](library-review.md), [baseline](baseline.md), [second-release-figures](second-release-figures.md), [earlier-figures](earlier-figures.md), [manual-size](manual-size.md), [design-visibility-measurement](design-visibility-measurement.md), [benchmark-measurement](benchmark-measurement.md), [simulated-members](simulated-members.md), [shared-disk](shared-disk.md), [workloads-with-two-entries](workloads-with-two-entries.md), [loosened-tests](loosened-tests.md), [where-the-time-goes](where-the-time-goes.md) |
+| Testing and measurement | [design-deterministic-core](design-deterministic-core.md), [simulator](simulator.md), [simulated-cpu](simulated-cpu.md), [independent-check](independent-check.md), [library-review](library-review.md), [baseline](baseline.md), [second-release-figures](second-release-figures.md), [earlier-figures](earlier-figures.md), [manual-size](manual-size.md), [design-visibility-measurement](design-visibility-measurement.md), [benchmark-measurement](benchmark-measurement.md), [simulated-members](simulated-members.md), [shared-disk](shared-disk.md), [workloads-with-two-entries](workloads-with-two-entries.md), [loosened-tests](loosened-tests.md), [where-the-time-goes](where-the-time-goes.md), [final-runs](final-runs.md) |
 
 `bugs/` has one file per bug, or per shared cause, with its finder, cause, fix, test and cost.
 `experiments/` holds the programs and patches behind some of the figures. It is outside the product's build.
