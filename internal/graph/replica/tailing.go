@@ -37,6 +37,8 @@ const (
 	floodRetention = 2 * time.Second
 	// A source that sends nothing for sourceTimeout beyond its rounds is avoided for sourceBackoff.
 	sourceTimeout, sourceBackoff = 300 * time.Millisecond, 3 * time.Second
+	// lateTickAllowance extends sourceTimeout in a late tick, when packs may wait in the socket. All ticks can be late.
+	lateTickAllowance = time.Second
 )
 
 // tailer decides whether the node tails a sibling, and which.
@@ -57,8 +59,11 @@ type tailer struct {
 // update runs with each maintenance. mayStart needs blocks that arrive continuously. isPaused means that none is stored.
 func (t *tailer) update(mayStart, isPaused bool, tick *tickState, now time.Time) {
 	delay, interval, source := t.pacing.sustainedDelay, t.getRoundInterval(), t.source
-	if source != nil && !tick.followsStall() &&
-		t.fetcher.GetTailIdleTime(now) > sourceTimeout+2*interval+source.link.RoundTrip() {
+	timeout := sourceTimeout + 2*interval
+	if tick.followsStall() {
+		timeout += tick.lateness + lateTickAllowance
+	}
+	if source != nil && t.fetcher.GetTailIdleTime(now) > timeout+source.link.RoundTrip() {
 		source.tailingFailedAt = now
 	}
 	switch {

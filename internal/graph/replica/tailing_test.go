@@ -147,6 +147,22 @@ func TestTailingNodeLeavesASourceThatFails(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseTicksAreAllLateLeavesASourceWhoseFsyncHangs(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 5, 2)
+	slow := m.getNode(0, 2)
+	m.runSteadyLoad(time.Second, slow)
+	m.Repeat(250*time.Millisecond, func() { m.pause(slow, 200*time.Millisecond) })
+	if m.runSteadyLoad(4*time.Second, slow); slow.tailer.source == nil {
+		t.Fatalf("the node does not tail after 4 s of stalls; its delay is %v", slow.GetProcessingDelay())
+	}
+	index := slow.tailer.source.link.Peer().NodeIndex
+	m.getNode(0, index).loop.SetJobsHanging(true)
+	if lag := m.runSteadyLoad(6*time.Second, m.getNode(0, 1-index)); lag > 2500*time.Millisecond {
+		t.Errorf("a block lacked a second holder for %v while the fsync of node %d hung", lag, index)
+	}
+}
+
 func TestTailingNodeTakesRangesWhenOnlyItReachesThePeers(t *testing.T) {
 	m, slow, _ := startTailing(t)
 	isCut := func(peer network.Peer) bool { return peer.Member == slow.peer.Member && peer != slow.peer }
