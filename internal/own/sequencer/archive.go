@@ -5,7 +5,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
-// GetArchiveCheckpoint implements maintenance.CheckpointLog. The leader writes the archive, once the organization has
+// GetArchiveCheckpoint implements maintenance.CheckpointLog. The leader commits checkpoints, once the organization has
 // finalized its upgrade and for as long as the node serves requests.
 func (s *Sequencer) GetArchiveCheckpoint() (encoding string, isLeader bool) {
 	s.statusMutex.Lock()
