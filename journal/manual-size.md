@@ -20,3 +20,17 @@ The pages for users, operators and auditors are now under 40,000 words. **With t
 ## What went wrong
 
 A second reader found that the first version of the start-up diagram and some symptoms did not match the code, and that one limit on backups had been lost. `TestEveryLinkOfTheManualResolves` now guards the links, but nothing guards the facts.
+
+## The last reading
+
+A model that had written none of the manual compared it with the commits since `1df5a969`, and with the program's commands, settings, metrics, alerts and limits. It followed the upgrade from
+`e5fe6420`, each loss of disks in docs/recovery.md, a second directory and a full disk on a devnet, with a directory as the archive. Every procedure worked.
+
+| Found by | What was wrong or missing |
+|---|---|
+| Following the procedures | A downgrade refuses the settings of the new release. A second directory keeps its last segment until a later one is full |
+| Comparing with the commits | The leader as the archive's writer, in the manual and in a comment. Readiness while all three nodes derive their decision states. The wait of a restore for an upgrade |
+| Comparing with the program | The rights of `replace_key`, `StreamCalls` and backups; the state `expired`; eight new alerts and three fixes in the changelog; the help of `lace verify` and of two metrics |
+
+Keeping the total under 40,000 by tightening a page for each added word had left sentences that only their author could decode, such as "It reads all verdicts" and "A node gives one verdict". Removing
+repetition paid for their longer forms: the remedies for leaks stood in three tables, and fifteen rows of docs/privacy.md said that only siblings get a message.
