@@ -210,7 +210,7 @@ func (m *membership) drawCluster(all claims) clusterid.Record {
 // selectCluster returns the record of an empty node that replaces a lost disk, or the current one if it must wait.
 func (m *membership) selectCluster(all claims) clusterid.Record {
 	if m.IsBootstrap && m.isMixedBootstrap(all) {
-		return clusterid.Record{State: clusterid.Founder}
+		return m.foundZeroCluster(all)
 	}
 	joinable := all
 	for i, claim := range all {
@@ -223,6 +223,16 @@ func (m *membership) selectCluster(all claims) clusterid.Record {
 		return m.Record
 	}
 	return clusterid.Record{State: clusterid.Joining, ID: joinable[0].ID, Founders: joinable[0].Founders}
+}
+
+// foundZeroCluster keeps the nonce if the node would offer itself next, since a sibling may already have listed it.
+func (m *membership) foundZeroCluster(all claims) clusterid.Record {
+	founded := clusterid.Record{State: clusterid.Founder}
+	isOffering := func(claim *clusterwire.Membership) bool { return hasCluster(claim) && claim.Nonce != 0 }
+	if isOffering(all[0]) || isOffering(all[1]) || m.Application.GetChainState().IsRestored {
+		founded.Nonce = m.Nonce
+	}
+	return founded
 }
 
 // isMixedBootstrap reports a sibling of protocol version 4, which cannot tell that it is empty and founds only the

@@ -138,3 +138,32 @@ func TestFirstStartAtMixedVersionsEndsAfterARestartWithAnEarlierClock(t *testing
 		s.WaitUntilReady()
 	})
 }
+
+// Only node 0 links to both siblings, so it alone takes the zero ID before the upgrade. Afterwards it draws an ID from
+// the nonces of its empty siblings, while they take the zero ID from its earlier hello.
+func TestRestoreOfEmptyDisksEndsAfterAnUpgradeDuringTheFirstStart(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		s := New(t, Config{Seed: seed, OrganizationCount: 2, Degree: 2, StartsAtPreviousVersion: true, Log: getLog()})
+		s.WaitUntilReady()
+		o := s.Organizations[0]
+		o.appendAndWait(1)
+		s.WaitForSync()
+
+		backup := newBackup(simdisk.New(0))
+		backup.isMarked = true
+		o.RestoreAll(backup)
+		heal := s.Partition(func(from, to *Node) bool {
+			return from.organization == o && to.organization == o && from != o.Nodes[0] && to != o.Nodes[0]
+		})
+		o.Start()
+		s.Clock.RunFor(time.Second)
+		o.PowerOff()
+		heal()
+		for _, node := range o.Nodes {
+			node.SetVersion(protocol.Current)
+		}
+		o.Start()
+		o.appendAndWait(1)
+		s.CheckFinalState()
+	})
+}
