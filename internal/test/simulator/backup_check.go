@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/objectstore"
 	"github.com/salvora/blocklace/internal/own/logbackup"
 	"github.com/salvora/blocklace/internal/test/faultystore"
@@ -45,10 +46,19 @@ func readContinuous(objects, heads objectstore.Store) (backup Backup, _ error) {
 	return backup, err
 }
 
-func (b *Backup) holds(record *Record) bool {
-	return slices.ContainsFunc(b.files, func(file *bytes.Buffer) bool {
-		return bytes.Contains(file.Bytes(), record.Request.Terms)
-	})
+func (b *Backup) holds(record *Record) bool { return b.containsBytes(record.Request.Terms) }
+
+func (b *Backup) containsBytes(data []byte) bool {
+	return slices.ContainsFunc(b.files, func(file *bytes.Buffer) bool { return bytes.Contains(file.Bytes(), data) })
+}
+
+// isErasureRestored reports whether record's erasure is known to be in backup, or in the chain that the peers return.
+func (o *Organization) isErasureRestored(backup *Backup, record *Record) bool {
+	if record.isErased || record.Content == nil {
+		return record.isErased
+	}
+	tag := block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence)
+	return backup.containsBytes(tag[:]) || o.simulation.checker.HasTag(tag, o.restoredSequence)
 }
 
 func (b *Backup) covers(event time.Time) bool { return !event.IsZero() && event.Before(b.completeAt) }
@@ -88,6 +98,8 @@ func (o *Organization) keepBackedUpRecords(backup *Backup, before []Record) {
 		}
 		record.mayBeLost, record.isAbandoned = false, false
 		record.isErased = record.isErased || before[index].isErased && backup.covers(record.erasedAt)
+		record.isMissingFromBackup = record.isErasureRequested && !backup.holds(record) &&
+			!o.isErasureRestored(backup, record)
 		if retryCount++; retryCount <= 8 {
 			o.Append(record)
 		}

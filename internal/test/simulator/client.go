@@ -34,6 +34,9 @@ type Record struct {
 	isErased             bool
 	// A restore of all three nodes may lose the content, or the whole block.
 	mayBeLost, isAbandoned bool
+	// isMissingFromBackup means that it was erased while the restored backup was written, and that the restore has lost
+	// that erasure.
+	isMissingFromBackup bool
 }
 
 // IsAcknowledged reports whether some node has acknowledged the append.
@@ -202,7 +205,7 @@ func (n *Node) Read(record *Record, reply func(isSuccessful bool)) {
 func (n *Node) checkContent(record *Record, content *sequencer.Content, wasErased bool) error {
 	actual := &content.Record
 	switch {
-	case content.State == sequencer.ContentLost && record.mayBeLost:
+	case content.State == sequencer.ContentLost && (record.mayBeLost || record.isMissingFromBackup):
 	case content.State == sequencer.ContentErased && record.isErasureRequested:
 		if len(actual.Payload.Content)+len(actual.Terms.Content) > 0 || actual.Payload.Salt != (block.Salt{}) ||
 			actual.Terms.Salt != (block.Salt{}) {
