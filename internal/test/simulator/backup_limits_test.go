@@ -42,7 +42,10 @@ func TestRecordThatIsErasedDuringABackupIsLostUnlessAPeerHoldsTheErasure(t *test
 			s.Organizations[1].Start()
 			s.CheckFinalState()
 			var actual sequencer.ContentState
-			o.Nodes[0].Core().Sequencer.ReadContent(record.ID, func(content sequencer.Content, _ error) { actual = content.State })
+			o.Nodes[0].Core().Sequencer.ReadContent(
+				record.ID,
+				func(content sequencer.Content, _ error) { actual = content.State },
+			)
 			s.Clock.RunFor(time.Second)
 			if actual != expected || record.isMissingFromBackup != (expected == sequencer.ContentLost) {
 				t.Errorf("the content is in state %d with isMissingFromBackup=%t, expected state %d",
