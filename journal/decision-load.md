@@ -56,6 +56,29 @@ states and the index a sixth. All three nodes store every decision's state, at a
   and 260, at 2,300 decisions/s.
 - Steps of the stored states every 200 ms instead of every second, to shorten their bursts: 1,129, 269 and 523 ms, on a machine too noisy to tell.
 
+## Idle watches
+
+[idle-watches.json](experiments/decision-load/idle-watches.json) keeps 500 `WatchDecisions` open at each node beside the tagged peak. Its throttle holds the nodes at speed 1, since a lower speed would hide the cost.
+The runs alternated with the same file without `watchers`, on four cores of a busy machine. In CPU ms/s:
+
+| | Added at the median node | At the leader | `WatchDecisions` in the profiles | Added to the tracker and the index |
+|---|---|---|---|---|
+| `8973b094` | 31; 22; 17 | 25; 28; 16 | 7; 5; 6 | 6; 7; 7 |
+| `ba3fb0d9`, at a load average of 37 | 46; -13; 34 | 44; -9; 31 | 6; 6; 6 | 6; 8; 12 |
+
+All are under the goal of 50, but the second row's spread is the machine's. The rest is probably the heartbeats' packets and the streams' timers.
+
+## The counting tests
+
+Each fails with a planted fault:
+
+| Test | Sizes | Planted fault |
+|---|---|---|
+| decisions `TestWorkOfAnErasureIsIndependentOfOtherMembers` | 10 and 100 members | An undisclosed record is searched |
+| decisions `TestErasureLooksUpOtherMembersOnlyWhileAnyOfThemMayAnswer` | Those, and 10 and 100 blocks each | A closed record is searched |
+| refindex `TestWorkOfLookupsAndMergesIsLogarithmic` | 127 and 1,270 flushes | The filters admit every key; any eight files are merged |
+| refindex `TestLookupOfManyKeysHoldsTheMutexForBoundedSteps` | 256 and 2,560 keys | One step takes all keys |
+
 ## A long peak
 
 `decision-peak.json` beside an index of 200 million synthetic entries takes 45 GB in its 30 minutes: 6.3 for the graph of each node and of the simulated members,
