@@ -528,3 +528,35 @@ The shorter hashes were only reasoned about:
 Two differences were left. The gateway fails a whole call or stream for a record that is too large for gRPC, where a node fails that record; the manual now says so. And the previous release words its refusal of notaries as "rule has 0 parties".
 
 Not tried: a forking proposer or party on real nodes, a notary that stamps dishonestly on real nodes, stepped clocks, timing as a side channel, floods of proposals, a full disk behind the gateway, the console, and 1051 beyond reading it.
+
+## The archive's writer, waits for the archive, restores and tailing
+
+A model that had written none of them read the changes to the archive, the live path, quotas and restores since `1df5a969`. It found no loss, wrong answer or early exposure, and three stalls, which are fixed:
+[1110](bugs/1110-writer-without-log-stops-the-archive.md), [1111](bugs/1111-paced-backlog-waits-for-itself.md) and [1112](bugs/1112-late-node-keeps-a-dead-source.md). All three showed in simulation, and none was reproduced on real processes.
+Each was a wait without a timeout on a new path. Each needs a fault that lasts.
+
+The **forced build** is an overlay. Its nodes take turns to tail, up to all three write the archive at once, every pack leaves its archived targets to the gate, and a start hashes no record that the journal describes.
+They name the longest time between fsyncs and a rate of over 2^63 ranges/s.
+
+| Tried | Where | Result |
+|---|---|---|
+| The writer, or the verifier, is low on space, full, slow, paused or wiped, has a hanging fsync, or loses its cluster links, its link to one sibling or one direction of it; the leader dies. 180 s each | Simulator, 26 runs | 1110. Otherwise the archive grows by at least three quarters of its usual 95 segments, but by 25 beside a hanging disk, since offers to that node time out |
+| A backlog that exceeds the disk, with a dead, cut-off or slow node, power losses, or appends | Simulator, 16 runs | 1111 |
+| Old pointers, one with a wrong hash in a neighbor's packs, a fork, rotations, backlogs, partitions, power losses and a failing store, at one or three nodes with an archive | Simulated replicas, 40 seeds, in which packs gave ranges to the gate 545 times | No block is stored without its past, the invalid one never, and each fork convicts. At most 1.3 MB are pending. All converge within 0.6 s |
+| A tailing node with eight patterns of stalls, beside a hanging fsync at each node, or a full, paused or cut-off source | Simulated replicas, 56 runs, of which 49 tail | 1112. The other faults cost at most 0.9 s |
+| 650 seeds with archives, 350 plain ones, 175 with the continuous backup and 200 of mixed versions | Simulator, forced build | All pass |
+| `lacecheck --archive` with 13 faults, among them a restore, a fork, wipes and a corrupt graph | Real processes, forced build | No violation in 230,812 events |
+| A window of 4 MiB under old references, with kills, pauses, cuts, wipes, flipped bits in the unsealed log or its journal, a truncated log, lost and altered objects, and a restore from the archive with a kill in its first start | Real processes, 3 runs, one forced | Each node lists all of a peer's 103,000 to 107,000 blocks once, and passes `lace check` with its archive |
+| Three restores in a row from the archive, of an idle and of a busy member | Real processes | The node that was observed skips each time |
+| A restore beside one or two nodes of `e5fe6420`, by either release's command; then their upgrade, and the return of a disk from before | Real processes, 6 runs | No append succeeds, and each upgraded node names the cause. All are ready within 5.5 s of the upgrade, also after that disk's return, and no sequence is signed again |
+
+Two effects of so small a window were left. One of the nine restores found no pointer to its own head within the five segments that follow it, about 1.5 s, and fetched the whole history; the default window searches 768 MiB.
+And a scan that the floor has passed logs "stored data is corrupt, or was just repaired", although nothing is corrupt.
+
+These were only reasoned about:
+
+- A checkpoint still needs two nodes. Only a writer proposes, and only after a sibling's verdict; the leader takes a proposal only from a sibling, and each node reads the segment back before it deletes.
+- The fix of [423](bugs/423-rotations-spend-simulated-quota.md) changes only what a member refuses itself. Its peers charge each key as before, so rotations cannot exceed a quota.
+- A neighbor's rate is clamped to between the base rate and four times that, and moves the result by one rank at most. A sibling's time between fsyncs is clamped to the base tick.
+
+Not tried: real power losses or hanging fsyncs, an S3 store, a paced backlog on a real disk, a barred member's restore from the archive, the derivation of decision states and bug 128 beyond reading them, and a slow member in a fast mesh.
