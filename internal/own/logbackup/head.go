@@ -166,14 +166,35 @@ func (l *Location) getLatestHead(ctx context.Context) (_ *head, name string, err
 	if err != nil {
 		return nil, name, err
 	}
-	headKey := l.deriveHeadKey(data[:len(key{})], name)
-	if data, err = headKey.open(data[len(key{}):]); err != nil {
-		return nil, name, fmt.Errorf("%w: %s", ErrWrongKey, name)
+	stored, err := l.openHead(name, data)
+	return stored, name, err
+}
+
+// isKeyProven reports whether a head other than excludedName opens with Key.
+func (l *Location) isKeyProven(ctx context.Context, excludedName string) bool {
+	names, _ := l.listHeads(ctx) // The caller tries again after an error.
+	return slices.ContainsFunc(names, func(name string) bool {
+		if name == excludedName {
+			return false
+		}
+		data, err := l.Heads.Get(ctx, name, 0, parseHeadLength(name))
+		if err == nil {
+			_, err = l.openHead(name, data)
+		}
+		return err == nil
+	})
+}
+
+func (l *Location) openHead(name string, sealed []byte) (*head, error) {
+	headKey := l.deriveHeadKey(sealed[:len(key{})], name)
+	data, err := headKey.open(sealed[len(key{}):])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrWrongKey, name)
 	}
 	stored, c := &head{}, binenc.Codec{IsDecoding: true, Input: binenc.NewReader(data)}
 	stored.code(&c)
 	if err := c.Input.Finish(); err != nil {
-		return nil, name, fmt.Errorf("decode %s, which a later release may have written: %w", name, err)
+		return nil, fmt.Errorf("decode %s, which a later release may have written: %w", name, err)
 	}
-	return stored, name, nil
+	return stored, nil
 }

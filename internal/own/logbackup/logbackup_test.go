@@ -483,3 +483,31 @@ func TestEveryNodeReportsTheAgeOfTheBackup(t *testing.T) {
 		checkAges(0, refreshInterval+RoundInterval)
 	})
 }
+
+func TestDamagedHeadIsReplacedIfAnEarlierOneProvesTheKey(t *testing.T) {
+	f := newFixture(t)
+	writer := f.electLeader()
+	f.appendRecords(5, 0)
+	writer.completeRound()
+	f.appendRecords(1, 0)
+	// The leader stops before it deletes the earlier head.
+	requireNoError(t, writer.writeHead(t.Context(), f.takeSnapshot(), f.now))
+	f.heads.FlipBit(writer.name, 0.5)
+	f.erase(1)
+
+	heads, archiveKey, clusterID := f.heads.ListAll(), f.location.Key, f.clusterID
+	f.location.Key = []byte("another key")
+	if _, err := f.electLeader().tryRound(); !errors.Is(err, ErrWrongKey) {
+		t.Errorf("a round with another key returns %v, expected ErrWrongKey", err)
+	}
+	f.location.Key, f.clusterID.Time = archiveKey, clusterID.Time+1
+	if _, err := f.electLeader().tryRound(); !errors.Is(err, ErrWrongKey) {
+		t.Errorf("a round of another cluster returns %v, expected ErrWrongKey", err)
+	}
+	f.clusterID = clusterID
+	f.electLeader().completeRound()
+	f.checkRestore()
+	if remaining := f.heads.ListAll(); len(heads) != 2 || len(remaining) != 1 || slices.Contains(heads, remaining[0]) {
+		t.Errorf("the heads were %q and are %q, expected two and then a new one", heads, remaining)
+	}
+}

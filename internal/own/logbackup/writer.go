@@ -65,6 +65,11 @@ func (w *writer) load(ctx context.Context, snapshot Snapshot) error {
 	case errors.Is(err, ErrNoBackup):
 		w.beginLineage()
 		return nil
+	case errors.Is(err, ErrWrongKey) && w.isFromEarlierTerm(name, snapshot) && w.isKeyProven(ctx, name):
+		// The log has every entry of that head. The earlier heads must go, since they open records that were erased since.
+		w.logger.Error("the continuous backup is damaged, and is written again", "error", err)
+		w.beginLineage()
+		return nil
 	case err != nil:
 		return err
 	case latest.clusterID.Compare(snapshot.ClusterID) > 0:
@@ -90,6 +95,11 @@ func (w *writer) load(ctx context.Context, snapshot Snapshot) error {
 	}
 	w.head, w.name, w.writtenAt = latest, name, time.Time{}
 	return nil
+}
+
+// isFromEarlierTerm reports whether an earlier leader of the snapshot's cluster has written the head name.
+func (w *writer) isFromEarlierTerm(name string, snapshot Snapshot) bool {
+	return name > w.getWriterPrefix(snapshot.ClusterID, 0) && name < w.prefix
 }
 
 func (w *writer) beginLineage() {
