@@ -37,7 +37,7 @@ func (s *Simulation) inspectFrame(from, to network.Peer, frame []byte) {
 }
 
 // recordClose fails the run if an honest node closes a link to another for any
-// reason but its own disk, a revocation, a replaced process or its abdication.
+// reason but its own disk, a revocation, a replaced process, its abdication or a bootstrap without that node.
 func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	closer, peer := s.nodes[local], s.nodes[remote]
 	s.logf("%v closes its link to %v: %v", closer, peer, reason)
@@ -48,7 +48,7 @@ func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 		errors.Is(reason, maintenance.ErrSkipping) {
 		return // The link of a process outlives its power loss. checkSuperseded covers a process that runs.
 	}
-	if errors.Is(reason, cluster.ErrAbdicated) {
+	if errors.Is(reason, cluster.ErrAbdicated) || closer.upgradeSkippedSibling(peer, reason) {
 		return
 	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/protocol"
@@ -46,6 +47,22 @@ func (n *Node) SetVersion(version protocol.Version) {
 		n.Kill()
 		n.Start()
 	}
+}
+
+// upgradeSkippedSibling plays the operator, who upgrades a node that is refused because an override has completed the
+// first start without it, which finalizes. It reports whether reason is that refusal.
+func (n *Node) upgradeSkippedSibling(sibling *Node, reason error) bool {
+	o := n.organization
+	isSkipped := sibling.organization == o && o.hasOverriddenSiblings && !sibling.hasBeenReady
+	if !isSkipped || reason == nil || !strings.HasSuffix(reason.Error(), "; upgrade it") {
+		return false
+	}
+	n.simulation.Clock.Schedule(0, func() {
+		for _, node := range o.Nodes {
+			node.SetVersion(protocol.Current)
+		}
+	})
+	return true
 }
 
 // switchVersion leaves one node at the previous version, since a restore of three upgraded nodes finalizes.

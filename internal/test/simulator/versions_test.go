@@ -167,3 +167,25 @@ func TestRestoreOfEmptyDisksEndsAfterAnUpgradeDuringTheFirstStart(t *testing.T) 
 		s.CheckFinalState()
 	})
 }
+
+func TestFirstStartWithAnOverrideRefusesAnAbsentSiblingUntilItIsUpgraded(t *testing.T) {
+	t.Parallel()
+	s := New(t, Config{Seed: *firstSeed, OrganizationCount: 1, StartsAtPreviousVersion: true, Log: getLog()})
+	o := s.Organizations[0]
+	absent := o.Nodes[2]
+	absent.PowerOff()
+	o.hasOverriddenSiblings = true
+	for _, node := range o.Nodes[:2] {
+		node.SetVersion(protocol.Current)
+	}
+	s.Clock.RunFor(time.Second)
+	for _, node := range o.Nodes[:2] {
+		node.Core().Sequencer.OverrideSiblings()
+	}
+	s.Clock.RunFor(time.Second)
+	requireFinalized(t, protocol.Current, o.Nodes[:2]...)
+	absent.Start()
+	o.appendAndWait(1)
+	s.CheckFinalState()
+	requireFinalized(t, protocol.Current, o.Nodes...)
+}
