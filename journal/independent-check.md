@@ -531,8 +531,8 @@ Not tried: a forking proposer or party on real nodes, a notary that stamps disho
 
 ## The archive's writer, waits for the archive, restores and tailing
 
-A model that had written none of them read the changes to the archive, the live path, quotas and restores since `1df5a969`. It found no loss, wrong answer or early exposure, and three stalls, which are fixed:
-[1110](bugs/1110-writer-without-log-stops-the-archive.md), [1111](bugs/1111-paced-backlog-waits-for-itself.md) and [1112](bugs/1112-late-node-keeps-a-dead-source.md). All three showed in simulation, and none was reproduced on real processes.
+A model that had written none of them read the changes to the archive, the live path, quotas and restores since `1df5a969`. It found no loss or early exposure. One wrong answer, [1113](bugs/1113-fetched-archive-passes-for-the-graph.md), and three stalls are fixed:
+[1110](bugs/1110-writer-without-log-stops-the-archive.md), [1111](bugs/1111-paced-backlog-waits-for-itself.md) and [1112](bugs/1112-late-node-keeps-a-dead-source.md). The stalls showed in simulation, and were not reproduced on real processes.
 Each was a wait without a timeout on a new path. Each needs a fault that lasts.
 
 The **forced build** is an overlay. Its nodes take turns to tail, up to all three write the archive at once, every pack leaves its archived targets to the gate, and a start hashes no record that the journal describes.
@@ -548,9 +548,11 @@ They name the longest time between fsyncs and a rate of over 2^63 ranges/s.
 | `lacecheck --archive` with 13 faults, among them a restore, a fork, wipes and a corrupt graph | Real processes, forced build | No violation in 230,812 events |
 | A window of 4 MiB under old references, with kills, pauses, cuts, wipes, flipped bits in the unsealed log or its journal, a truncated log, lost and altered objects, and a restore from the archive with a kill in its first start | Real processes, 3 runs, one forced | Each node lists all of a peer's 103,000 to 107,000 blocks once, and passes `lace check` with its archive |
 | Three restores in a row from the archive, of an idle and of a busy member | Real processes | The node that was observed skips each time |
+| A restore from the archive with 450 to 740 decisions, also with a node that starts while the store is away | Real processes, 5 runs | Each node lists the same states as before. Until then, no answered proposal reads as pending or is erased |
+| The same member is revoked and restored again, and then one node is wiped | The same runs, 2 of them with the fix | 1113 |
 | A restore beside one or two nodes of `e5fe6420`, by either release's command; then their upgrade, and the return of a disk from before | Real processes, 6 runs | No append succeeds, and each upgraded node names the cause. All are ready within 5.5 s of the upgrade, also after that disk's return, and no sequence is signed again |
 
-Two effects of so small a window were left. One of the nine restores found no pointer to its own head within the five segments that follow it, about 1.5 s, and fetched the whole history; the default window searches 768 MiB.
+Two effects of so small a window were left. One of the nine restores without decisions found no pointer to its own head within the five segments that follow it, about 1.5 s, and fetched the whole history; the default window searches 768 MiB.
 And a scan that the floor has passed logs "stored data is corrupt, or was just repaired", although nothing is corrupt.
 
 These were only reasoned about:
@@ -559,4 +561,4 @@ These were only reasoned about:
 - The fix of [423](bugs/423-rotations-spend-simulated-quota.md) changes only what a member refuses itself. Its peers charge each key as before, so rotations cannot exceed a quota.
 - A neighbor's rate is clamped to between the base rate and four times that, and moves the result by one rank at most. A sibling's time between fsyncs is clamped to the base tick.
 
-Not tried: real power losses or hanging fsyncs, an S3 store, a paced backlog on a real disk, a barred member's restore from the archive, the derivation of decision states and bug 128 beyond reading them, and a slow member in a fast mesh.
+Not tried: real power losses or hanging fsyncs, an S3 store, a paced backlog on a real disk, bug 128 beyond reading it, and a slow member in a fast mesh.

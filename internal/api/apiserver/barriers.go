@@ -73,11 +73,11 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 // member, which then has own blocks in its log, and in its graph none, or only the older blocks of its archive.
 func (s *backend) checkGraphPresent() error {
 	self := s.Self.Member
-	if !s.Replica.IsBarred(self) || s.view.Head(self).Sequence > 0 && !s.view.GetArchivedPart().IsWholeGraph() {
+	if !s.Replica.IsBarred(self) {
 		return nil
 	}
 	switch status := s.Sequencer.Status(); {
-	case status.Head.Sequence == 0:
+	case !s.view.GetArchivedPart().IsGraphTruncated(self, status.Head.Sequence, status.ArchiveCheckpoint):
 		return nil
 	case status.IsRestored: // The own blocks that the restore has left out may be about to return.
 		return connect.NewError(connect.CodeUnavailable, "the node was restored, and its graph lacks the own blocks")

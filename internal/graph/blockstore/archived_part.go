@@ -36,9 +36,23 @@ func (p ArchivedPart) GetGeneration() uint64 {
 // IsEmpty reports a store that is all local.
 func (p ArchivedPart) IsEmpty() bool { return p.floor == nil }
 
-// IsWholeGraph reports a store that has skipped to the archive, and has stored no block since.
-func (p ArchivedPart) IsWholeGraph() bool {
-	return p.floor != nil && slices.Equal(p.ListHeads(), p.view.ListAllHeads())
+// IsGraphTruncated reports a graph that is empty or has only older blocks of the archive, whether it has skipped to them or
+// fetched them from a sibling. lastSequence and encodedCheckpoint are those of owner's log. It reads the archive only if
+// the graph lacks a block of that log, and reports false if that fails.
+func (p ArchivedPart) IsGraphTruncated(owner block.MemberID, lastSequence uint64, encodedCheckpoint string) bool {
+	storedSequence := p.view.Head(owner).Sequence
+	if storedSequence == 0 || p.floor != nil && slices.Equal(p.ListHeads(), p.view.ListAllHeads()) {
+		return lastSequence > 0
+	}
+	checkpoint, err := archive.DecodeCheckpoint(encodedCheckpoint)
+	if err != nil || storedSequence >= lastSequence || p.view.store.archive == nil {
+		return false
+	}
+	heads := p.view.MainHeads()
+	serial, err := p.view.store.archive.NewReader(checkpoint).FindSerial(func(reached archive.Sequences) bool {
+		return !slices.ContainsFunc(heads, func(head block.ID) bool { return reached.Get(head.Creator) < head.Sequence })
+	})
+	return err == nil && serial < checkpoint.SegmentCount
 }
 
 // CountBlocks needs no request.

@@ -55,9 +55,8 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 		}
 	}
 	// A restore without the graph has left it empty for good.
-	view := s.Core.Store.Durable()
-	lacksGraph := isBarred && (view.Head(s.Self.Member).Sequence == 0 || view.GetArchivedPart().IsWholeGraph()) &&
-		s.Core.Sequencer.Status().Head.Sequence > 0
+	part, status := s.Core.Store.Durable().GetArchivedPart(), s.Core.Sequencer.Status()
+	lacksGraph := isBarred && part.IsGraphTruncated(s.Self.Member, status.Head.Sequence, status.ArchiveCheckpoint)
 	archive, err := newArchiveWriter(newThrottle(ctx, w, s.CoreCount), Manifest{
 		Network: s.Core.Replica.Roster().NetworkID(), Member: s.Self.Member, NodeIndex: s.Self.NodeIndex,
 		CreatedAt: time.Now().UTC().Truncate(time.Second), HasGraph: includesGraph && !lacksGraph,

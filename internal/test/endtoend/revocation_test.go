@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -151,14 +154,31 @@ func TestBarredMemberThatIsRestoredWithOnlyItsArchiveReportsNoState(t *testing.T
 		}
 		return nil
 	})
-	checkBarredRestoreWithoutGraph(t, organizations)
+	commitID := checkBarredRestoreWithoutGraph(t, organizations)
+
+	// An empty node fetches so few blocks from its siblings before it can skip them.
+	revoked.killNodes(1)
+	requireNoError(t, os.RemoveAll(revoked.Nodes[1].DataDirectory))
+	revoked.startNodes(1)
+	revoked.waitForMonitoring(1, "/readyz", http.StatusOK, "ok own_chain")
+	var err error
+	waitUntil(t, func() error {
+		_, err = revoked.nodeAPIs[1].GetBlock(newContext(t), &lacev1.GetBlockRequest{Id: commitID})
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			return err
+		}
+		return nil
+	})
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("GetBlock of the commit at the replaced node returns %v, expected failed_precondition", err)
+	}
 }
 
-func checkBarredRestoreWithoutGraph(t *testing.T, organizations []*organization) {
+func checkBarredRestoreWithoutGraph(t *testing.T, organizations []*organization) (commitID string) {
 	revoked, path := organizations[2], filepath.Join(t.TempDir(), "backup.tar")
 	d := decisionTest{t, revoked, organizations[0]}
 	id, _ := d.propose()
-	commitID := d.run(revoked, "commit", id)
+	commitID = d.run(revoked, "commit", id)
 	d.party.waitForBlock(t, commitID)
 	d.run(revoked, "backup", path, "--without-graph")
 	revoked.stopAll()
@@ -181,6 +201,7 @@ func checkBarredRestoreWithoutGraph(t *testing.T, organizations []*organization)
 	if output := d.run(revoked, "backup", path); !strings.Contains(output, "lacks the graph") {
 		t.Errorf("the output is %q, expected it to say that the backup lacks the graph", output)
 	}
+	return commitID
 }
 
 func TestBackupOfABarredMemberAlwaysHasItsGraph(t *testing.T) {
