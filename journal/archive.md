@@ -143,6 +143,10 @@ which suggests the host; the digests now have its steal time.
 Two of those twelve restarts took 1.05 and 1.23 s, of which 0.43 and 0.57 s passed before the storage was open. In a profile, a third of a restart's CPU time replays the unsealed segment, mostly to hash it. The ring keeps only the last third of those hashes, so the
 others now come from the journal: `BenchmarkOpenWithAFullSegment` went from 232, 213, 213 ms to 126, 166, 136. The rest is spread: the own log's replay 10%, the missed second's packs 15%, the roster 5%, key tables 4%.
 
+Even so, two of nine restarts at `a745c116` took 1.04 and 1.14 s, while the host withheld 0.5 to 1.1 of eight cores. Those at 530 million blocks were 30% faster on a quieter VM, so the history's size is not what decides.
+
+`replacement-500` fills 24 GB of free disk after 595 s, which fails its visibility limit. I lowered the window in vain. The nodes probably share the generated files with the simulated members, so that only the new blocks count, 2.6 MB/s four times over. It needs about 3 GB more.
+
 | Rejected | Why |
 |---|---|
 | Fetching 512 MiB instead of 768 after a skip | The same blocks can take more bytes at another node, so pointers that nobody paces would go to the store |

@@ -79,8 +79,9 @@ The leader names one follower at each heartbeat, and commits what that proposes 
 |---|---|---|---|
 | Limit | 0.03 | 0.08 | 0.08 |
 | Measured | 0.012 | 0.042 | 0.074 |
+| Again at `a745c116`, while the host withheld 0.6 of eight cores | 0.012 | 0.049 | **0.093** |
 
 - A follower answers only while it is not overloaded and has no problem with the archive. Without both answers the leader writes, for at least two minutes. So every lasting problem ends at the leader, whose timers of 30 minutes then run.
   My first design rotated the writer whenever no commit came. In an outage that would have restarted those timers for ever.
 - The leader still verifies beside a busy follower, so a drain is as fast as before, and after a refusal, so one follower with a wrong setting cannot refuse every segment.
-- The verifier has little margin, and each further level of the index adds about 0.003. The leader could take every fourth segment, for 0.027.
+- So the miss has moved to the verifier, and each further level of the index adds about 0.003. Not built: if the leader verified every fifth segment, the second run would have had 0.028 and 0.077.

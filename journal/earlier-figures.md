@@ -110,3 +110,18 @@ A quiet mesh moves to another link only at its next advertisement, within about 
 | Bytes per block during it, p99 | 90 (100) | 97 (100) |
 | Memory, MiB | 216 (512) | 261 (512) |
 | Nodes with a loop step of over 1 s | 0 | **2** |
+
+## With an archive, before a follower wrote it
+
+`journal/experiments/archive/measure`: one core per node at the peak, with SeaweedFS behind 100 ms. One run each, unless there is a range.
+
+| What | Result |
+|---|---|
+| Restart, at 20 and 530 million blocks | 0.6 to **1.1** s; 0.6 to 0.9 s |
+| Replacement there, of which the own log takes 5 s | 16 to 23 s, and **44 s** in one run of three; 14 to 23 s |
+| History of 11 windows of 256 MiB | 212 MiB local, 395 MiB of memory |
+| Archive per block, without and with a tag | 46 and 97 bytes |
+| Cores of the leader's archiving, without and with tags | 0.016 and **0.037**; a sibling's 0.019 and 0.04 |
+| Visibility p99 in a ten-minute outage; beside 1,000 old pointers/s for 7 s; for 45 s | 94 to 210 ms; 134, 149 and **764 ms**; **10.6 s** |
+| New member: first receipt; blocks/s | 0.3 s; 1.4 million |
+| Drain of an existing log | A million blocks/s |

@@ -51,6 +51,8 @@ Pending ranges still expire after 5 s, and such a fetch follows. **A flood of 45
 
 `flood.json` now floods for 45 s. The other members' p99 from its start was **224 ms** instead of 10.6 s (one run on four shared cores, with 0.48 core per node). The nodes checked 270 to 330 pointers per second, and two tailed for 2 s each. I measured the rules only together.
 On VMs it was 127 and 160 ms. Those runs still fail their `duplicate_count`, since 7 and 13 of 59,683 appends referenced a held block of the flooder and stayed `unavailable`: 45,000 pointers take 281 s to release.
+At `a745c116` it was 220 ms and **1,093 ms**. `lacebench` rejects the second run, whose simulated members fell behind at its start. Its nodes needed 0.8 core instead of 0.55, had a p99 of 372 ms before the flood, and tailed in turn.
+The reads take about 0.2 core, so a node without that to spare is still late. Its reads do not back off.
 In a flood of 80 s, a restart took 2.3 s, and the nodes were current as soon as a partition of 3 s ended.
 
 | Rejected | Why |
