@@ -105,6 +105,16 @@ follow their code and are as strict or stricter. The decision benchmark's stream
 | `TestDisasterWithTwoMillionRecordsEndsWithinAMinute` | A local window of 64 MiB | The default window, beside 20 million other blocks | The minute is unchanged. The other disaster tests keep the small window |
 | `lacebench` on one machine without simulated members | Collects its garbage at 100% | At 400% | Its pauses counted as the nodes' latency. That improves `latency-20.json`, so compare only runs of one `lacebench` |
 
+### Since `87786bd3`
+
+A model read the changes up to `ed46e168`. It had written none of them, except the tests of bugs 1110 to 1113, which only add assertions and have had no second reader. No test was deleted, and no workload, CI step, limit or seed
+has changed. Two checks of the simulator now accept an outcome that the manual states.
+
+| Test | First form | Now | Why |
+|---|---|---|---|
+| A record that the continuous backup covers | Is available or erased after a restore | May be `lost` if its erasure was requested, the backup lacks its content, and the restore has lost that erasure | [1121](bugs/1121-check-rejects-erasure-during-backup.md). `e5fe6420` documents that too. The exception applied in that seed, and in none of 250 others. If no read has returned the record's salt, the check cannot look for the erasure's tag, and accepts `lost` without that |
+| A link between honest siblings | Never closes for its version | May, if an override has ended a wait for siblings and the refused node has never been ready. The run upgrades it, and must converge | [1124](bugs/1124-check-rejects-refusal-after-overridden-bootstrap.md). A bootstrap on this release finalizes |
+
 ## Tests that passed without their fix
 
 Reverting only the behavior of six fixes (23, 167, 270, 373, 382 and 405) failed their tests, except in two places, which now have
