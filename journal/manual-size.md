@@ -30,7 +30,7 @@ A model that had written none of the manual compared it with the commits since `
 |---|---|
 | Following the procedures | A downgrade refuses the settings of the new release. A second directory keeps its last segment until a later one is full |
 | Comparing with the commits | The leader as the archive's writer, in the manual and in a comment. Readiness while all three nodes derive their decision states. The wait of a restore for an upgrade |
-| Comparing with the program | The rights of `replace_key`, `StreamCalls` and backups; the state `expired`; eight new alerts and three fixes in the changelog; the help of `lace verify` and of two metrics |
+| Comparing with the program | The rights of `replace_key` and `StreamCalls`; the state `expired`; eight new alerts and three fixes in the changelog; the help of `lace verify` and of two metrics |
 
 Keeping the total under 40,000 by tightening a page for each added word had left sentences that only their author could decode, such as "It reads all verdicts" and "A node gives one verdict". Removing
 repetition paid for their longer forms: the remedies for leaks stood in three tables, and fifteen rows of docs/privacy.md said that only siblings get a message.
