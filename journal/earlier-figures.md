@@ -125,3 +125,75 @@ A quiet mesh moves to another link only at its next advertisement, within about 
 | Visibility p99 in a ten-minute outage; beside 1,000 old pointers/s for 7 s; for 45 s | 94 to 210 ms; 134, 149 and **764 ms**; **10.6 s** |
 | New member: first receipt; blocks/s | 0.3 s; 1.4 million |
 | Drain of an existing log | A million blocks/s |
+
+## One machine, between the fourth release and `a745c116`
+
+These are of several commits. `steady-165 --running 9,40`, `regions-24`, the 220 s at 20,000 appends/s and `decision-peak` were not part of the final campaign.
+
+### With CPU time to spare, before `a745c116`
+
+`lacebench run workloads/NAME.json` on the large VM, three runs each of the unreleased code. The last three run two real organizations at
+45,000 blocks/s in total. Their simulated members all have time to spare, so they are best cases. In the slowest run of `steady-165`, the host
+withheld about one core.
+
+| Workload | Visibility p99 at the last node, ms | Acknowledgement p99, ms | Cores per node, median |
+|---|---|---|---|
+| `latency-20`: 60 real nodes, four hops, while the host withheld 0.1, 2.5 and 7.2 cores | 119, 129, **162** (130) | 7, **12, 28** (10) | 0.18-0.19 |
+| `steady-165 --running 9,40` | 124, 124, 165 | 7-12 (20) | **0.36-0.39** (0.17) |
+| `members-1000`: **2 of 3** pass | 159, 160, 193 (200) | 15-17 (20) | 0.57; busiest 0.77, 0.78, **0.80** (0.8) |
+| `members-3000`: **2 of 3** pass | 339, 339, 341 (400) | 17, 19, **20.4** (20) | 0.55; busiest 0.78 (0.8) |
+
+### Workloads on one machine, before `a745c116`
+
+`lacebench run workloads/NAME.json` on the large VM. Limits are in parentheses.
+
+| Workload | Passed | Measured |
+|---|---|---|
+| `peak-30` | **2 of 3** | Visibility p99 162-257 ms (300); acknowledgement p99 16, 18, **44 ms** (20) |
+| `coalition` | Yes | Honest visibility p99 337 ms (500) |
+| `forks` | **1 of 2** | Proof at every node in 0.14 s (1.5), visibility p99 162 ms (400); **752 ms** while the host withheld 9 cores |
+| `starved-member` | 3 of 3 | Catch-up 6.0, 6.3 and 8.9 s (10) |
+| `slow-member`, `lagging-leader` | Yes | Longest visibility 1.4 s (3) and 0.3 s (1). When the line fills, the longest acknowledgement takes 1.1 s (2) |
+| `leader-faults` | 4 of 4 | Longest acknowledgement 0.21 s after a kill, 0.35 s after a pause or partition (0.4). Before them, its p99 is 18-21 ms (30), and visibility's 119-134 ms (200) |
+| `six-regions` | Yes | Visibility p99 215 ms, 78 beyond the best path (100). That path's p99 is 137, and a direct link's 133 |
+| `six-regions-loss` | Yes | Visibility p99 216 ms (500) |
+| `regions-24`, at half of its duration | Yes | With loss on every hop, visibility p99 201 ms at 0.1% and 288 at 1% (500), in one run each |
+| `returning-creator`, beside the next two | Yes | 6.8 s (10), and 36 s at 50 Mbit/s (60) |
+| `node-faults`, `erasure` | Yes | Longest acknowledgement 0.5 s (2); no erased payload on any disk |
+
+`peak-30` shares one disk, and failed while the host withheld 2.8 cores.
+
+### Appends, before `a745c116`
+
+With 20,000 appends/s of 256 bytes at one organization of `one-organization.json` for 220 s, one-core nodes on tmpfs keep their leader. Visibility takes 198 to 204 ms at p99, and the
+acknowledgement 56 to 72 ms (three runs).
+
+### Catch-up, before `a745c116`
+
+`lacebench run workloads/catch-up-SHAPE.json` on the large VM: 13 million blocks, four cores per node.
+
+| Backlog | Slowest node | Acknowledgement p99 (limit 50 ms) |
+|---|---|---|
+| Dense | 3.1 s | 14 ms |
+| Deep | 2.7 s | 9 ms |
+| Sparse | 5.0 s | 17 ms |
+
+With one core per node under the full load, `catch-up-under-load.json` takes 7.3 to 9.1 s on the large VM, and **12.1 s** while its memory is untouched (one run of ten; the goal is 10).
+On 30 small VMs it takes **18 to 26 s** (four runs of `8f16cc7c`). Its hashes, signatures and system calls [need 4 s](parallel-fetch.md#on-one-core-vms) there.
+
+### Decisions, before `a745c116`
+
+One-core nodes beside 300 simulated members on the large VM, in three runs each of `a8c1ff21`.
+
+| Workload | Passed | Measured (limit) |
+|---|---|---|
+| `decision-pair`: 2,000 decisions/s | 3 of 3 | Visibility p99 226-241 ms, and 249-270 for the decisions' blocks (300); 0.67-0.69 core |
+| `many-feeds`: 30 watches of all blocks | 3 of 3 | From exposure to watch, p99 48-91 ms (300); 0.83-0.88 core |
+| `mixed-peak`, of `7f7faf77` | 3 of 3 | 0.30-0.34 core (0.35); acknowledgement p99 55-60 ms (100); erasure p99 58-64 ms (150) |
+
+`decision-peak` ran once for its 30 minutes, at `00d1c0ae` on a 16-core VM with tmpfs, and passed its limits.
+
+| | Cores | Visibility p99, ms | Decision p99 | Erasure p99 |
+|---|---|---|---|---|
+| First five minutes | 0.53 | 179 | 321 | 19.8 |
+| Last five, which should be within 10% | 0.55 | 184 | 327 | **22.4** |

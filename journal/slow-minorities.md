@@ -63,3 +63,23 @@ tables were still being built. **The control spends any such gain on more ranges
 | Not taken: also two Ps instead of four | 168; 16.1; 0.66 | |
 
 The product has 0.33, which grows from a publish interval of 170 ms instead of 200, so 3,000 members get about the mean of those two rows. [Performance](../docs/performance.md) has the final runs.
+
+## The final campaign
+
+At `a745c116`, `members-1000` and `members-3000` each passed three of three, with the busiest node at 0.67 to 0.73 core. Twelve runs on 21 one-core VMs stayed at speed 1, with 2,750 ranges/s.
+
+**A busy node is a slow node too, and the benchmark hides that.** Where all running organizations are busy, the simulated members follow them. So the last column sets their interval to 40 ms, as
+members with idle cores would. Four workloads ran side by side on a 32-core VM.
+
+| p99, ms (limit) | 3,600 ranges/s, three runs | 7,500, one run |
+|---|---|---|
+| Visibility beside 20,000 appends/s (300) | 191 to 194 | 158 |
+| Small appends beside large records (50) | 38, 43, **55** | **64** |
+| Visibility of the blocks of `decision-pair` (300) | 278 to 288 | **304** |
+| The watches of `many-feeds` (300) | 192, 232, **323** | **574** |
+
+## What stands in the way
+
+- **A node whose clients fill its core does not tail**, as long as its ticks are prompt, so it pays for every range. Starting to tail by the CPU's load was not tried.
+- **`many-feeds` has regressed at the base rate**, from 48 to 91 ms and 0.83 to 0.88 core at `a8c1ff21` to 151 to 701 ms and 0.89 to 0.97 core, also alone on a VM. The two were not run alternately, and the cause is not known.
+- **Small appends beside large records missed 50 ms in three runs of six**, after 31 to 43 ms in [large-records](large-records.md). The write and fsync of such a record are still in the ordered log; no profile of these runs was taken.
