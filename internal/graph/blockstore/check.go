@@ -48,7 +48,7 @@ func Check(
 	onProgress func(CheckProgress),
 ) (CheckReport, error) {
 	c := checker{members: members, passed: map[branchKey]uint64{}}
-	options.FS, options.onProblem = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}, c.addProblem
+	options.FS, options.onProblem = &overlayFS{base: options.FS, files: map[string]*overlayFile{}}, c.addProblem
 	if _, err := options.FS.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
 		return CheckReport{Problems: []string{options.Directory + " is missing"}}, nil
 	}
@@ -79,7 +79,7 @@ func Check(
 
 // Inspect passes a store that is not open to read, and writes nothing.
 func Inspect(options Options, read func(View) error) error {
-	options.FS = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}
+	options.FS = &overlayFS{base: options.FS, files: map[string]*overlayFile{}}
 	s, err := Open(options)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package blockstore_test
 import (
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -587,6 +588,34 @@ func TestPinnedHeadsThinOutAndProveOldHashesWithoutTheArchive(t *testing.T) {
 		}
 		if !must(f.store.Committed().Contains(header.ID())) {
 			t.Fatalf("block %s is not held", header.ID())
+		}
+	}
+}
+
+func TestCheckReportsADamagedFloorFileAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, damagedHalfCount := range []int{1, 2} {
+		f := newFloorFixture(t, 4, 1)
+		f.raiseFloorFully()
+		for must(f.store.PinHeads(0)) {
+		}
+		must(0, f.store.Close())
+		size := len(must(durable.ReadFile(f.disk.FS(), "graph/floor")))
+		f.disk.ZeroRange("graph/floor", 0, size/2*damagedHalfCount)
+		readFiles := func() map[string]string {
+			contents := map[string]string{}
+			for _, path := range f.disk.ListFiles() {
+				contents[path] = string(must(durable.ReadFile(f.disk.FS(), path)))
+			}
+			return contents
+		}
+		before := readFiles()
+		report, err := blockstore.Check(t.Context(), f.options, f.graph.Network.Roster, nil)
+		if err != nil || !slices.Contains(report.Problems, "floor is corrupt") {
+			t.Errorf("with %d damaged halves, the problems are %q and the error is %v", damagedHalfCount, report.Problems, err)
+		}
+		if after := readFiles(); !maps.Equal(before, after) {
+			t.Errorf("with %d damaged halves, %d files changed to %d", damagedHalfCount, len(before), len(after))
 		}
 	}
 }

@@ -13,19 +13,31 @@ import (
 // overlayFS keeps all changes in memory, so that Check can recover a store exactly as a start would without writing.
 // Its memory follows the active segment and the indexes that have to be rebuilt.
 type overlayFS struct {
-	vfs.FS
-	mu sync.Mutex
+	// base is not embedded, so that no method that writes can reach it by omission.
+	base vfs.FS
+	mu   sync.Mutex
 	// files holds nil for a removed file.
 	files map[string]*overlayFile
 	// directories has those of MkdirAll as its keys.
 	directories sync.Map
 }
 
-// overlayFile supports what fileSet.replace and the reads need.
+// overlayFile is a file that exists only in an overlayFS.
 type overlayFile struct {
-	vfs.File
 	fs.FileInfo
 	data []byte
+}
+
+// overlayHandle is an open overlayFile.
+type overlayHandle struct {
+	*overlayFile
+	readOffset int64
+}
+
+func (h *overlayHandle) Read(dst []byte) (int, error) {
+	count, err := h.ReadAt(dst, h.readOffset)
+	h.readOffset += int64(count)
+	return count, err
 }
 
 // unsyncedFile is a file of the underlying file system, which may be read-only and then refuses fsync.
@@ -54,18 +66,18 @@ func (o *overlayFS) Create(name string) (vfs.File, error) {
 func (o *overlayFS) Open(name string) (vfs.File, error) {
 	switch file, isChanged := o.find(name); {
 	case !isChanged:
-		opened, err := o.FS.Open(name)
+		opened, err := o.base.Open(name)
 		return unsyncedFile{opened}, err
 	case file == nil:
 		return nil, fs.ErrNotExist
 	default:
-		return file, nil
+		return &overlayHandle{overlayFile: file}, nil
 	}
 }
 
 func (o *overlayFS) OpenReadWrite(name string) (vfs.File, error) {
 	if file, _ := o.find(name); file != nil {
-		return file, nil
+		return &overlayHandle{overlayFile: file}, nil
 	}
 	return nil, errors.ErrUnsupported
 }
@@ -81,6 +93,10 @@ func (o *overlayFS) Remove(name string) error {
 	return nil
 }
 
+func (o *overlayFS) RemoveAll(name string) error { return o.Remove(name) }
+
+func (o *overlayFS) Link(string, string) error { return errors.ErrUnsupported }
+
 func (o *overlayFS) MkdirAll(directory string, _ fs.FileMode) error {
 	o.directories.Store(directory, true)
 	return nil
@@ -88,7 +104,10 @@ func (o *overlayFS) MkdirAll(directory string, _ fs.FileMode) error {
 
 // List omits the overlay's files, so a directory that only the overlay has is empty.
 func (o *overlayFS) List(directory string) ([]string, error) {
-	names, err := o.FS.List(directory)
+	if _, isRemoved := o.find(directory); isRemoved {
+		return nil, fs.ErrNotExist
+	}
+	names, err := o.base.List(directory)
 	if o.isOnlyInOverlay(directory, err) {
 		return nil, nil
 	}
@@ -97,9 +116,9 @@ func (o *overlayFS) List(directory string) ([]string, error) {
 
 // Stat describes a directory that only the overlay has as its parent.
 func (o *overlayFS) Stat(name string) (fs.FileInfo, error) {
-	info, err := o.FS.Stat(name)
+	info, err := o.base.Stat(name)
 	if o.isOnlyInOverlay(name, err) {
-		return o.FS.Stat(filepath.Dir(name))
+		return o.base.Stat(filepath.Dir(name))
 	}
 	return info, err
 }
@@ -119,8 +138,10 @@ func (f *overlayFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
-func (f *overlayFile) Stat() (fs.FileInfo, error) { return f, nil }
-func (f *overlayFile) Size() int64                { return int64(len(f.data)) }
-func (f *overlayFile) Fd() uintptr                { return vfs.InvalidFd }
-func (f *overlayFile) SyncData() error            { return nil }
-func (f *overlayFile) Close() error               { return nil }
+func (f *overlayFile) Write(data []byte) (int, error) { return f.WriteAt(data, f.Size()) }
+func (f *overlayFile) Sync() error                    { return nil }
+func (f *overlayFile) Stat() (fs.FileInfo, error)     { return f, nil }
+func (f *overlayFile) Size() int64                    { return int64(len(f.data)) }
+func (f *overlayFile) Fd() uintptr                    { return vfs.InvalidFd }
+func (f *overlayFile) SyncData() error                { return nil }
+func (f *overlayFile) Close() error                   { return nil }

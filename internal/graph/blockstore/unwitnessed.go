@@ -20,7 +20,7 @@ func CopyWithoutUnwitnessed(
 	onOmitted func(*block.Range),
 ) (omittedCount uint64, err error) {
 	sourceOptions := options
-	sourceOptions.FS = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}
+	sourceOptions.FS = &overlayFS{base: options.FS, files: map[string]*overlayFile{}}
 	source, err := Open(sourceOptions)
 	if err != nil {
 		return 0, err
