@@ -197,3 +197,35 @@ One-core nodes beside 300 simulated members on the large VM, in three runs each 
 |---|---|---|---|---|
 | First five minutes | 0.53 | 179 | 321 | 19.8 |
 | Last five, which should be within 10% | 0.55 | 184 | 327 | **22.4** |
+
+### The whole consortium, before `a745c116`
+
+| `steady-165` for 22 s, at `41afbc80` | Limit | lace | `e5fe6420` | Floor |
+|---|---|---|---|---|
+| Visibility p99 at the median node, ms | 160 | **221, 224, 215** | **269-316** | 206, 220, 177 |
+| At the last organization | 240 | **470, 577, 467** | **518-693** | 1,025, 1,292, 478 |
+| At the last node | 300 | **1,211, 919, 1,379** | **2,345-7,194** | 1,182, 1,356, 548 |
+| Acknowledgement p50, ms | | 9.3, 8.0, 6.5 | 14 | 3.6, 3.6, 2.8 |
+| Its p99 | 20 | **79, 72, 65** | **74-145** | 62, 62, 35 |
+| Cores at the median node | 0.17 | **0.27-0.28** | **0.33-0.34** | 0.16 |
+| Bytes per block and organization, p99 | 128 | 113 | 62-64 | 52 at p50 |
+
+These runs alternated, and only lace's third has a complete content audit. The slowest VMs lost over half of their time to their hosts. The journal shows
+[where the time goes](tailing-on-495-machines.md). This code has not run on 900 machines. The second release did, and missed the 10 s of P3 there.
+
+| One run each, on the same VMs | Held | Missed (limit) |
+|---|---|---|
+| `mixed-165`, with a complete audit | No node over 2.5 s behind; erasure p99 91 ms | Last organization **488 ms** (400) |
+| `uneven-165` | No node over 4.1 s behind outside its partition and burst; catch-up 3.5 s after the burst | Catch-up after the partition **8.6 s** (6); three visibility p99s |
+| `split-165`: 70 organizations cut off for 15 s | Longest acknowledgement 1.1 s | Catch-up **6.1 s** (6) |
+| `return-165`: 13 for 20 s, beside forks and withholding | Longest visibility outside the partition 2.8 s | Catch-up **7.3 s** (6); acknowledgement p99 **111 ms** (100), longest **1.04 s** (1) |
+
+### Credentials, the gateway and monitoring, before `a745c116`
+
+In `journal/experiments/access`, on four busy cores, an append takes 0.5 to 0.8 ms and a read 0.6 to 1.1 ms with any [credential](../docs/access.md#credentials). Only an access token of
+11 KiB costs measurably more: 0.1 ms of CPU time per read. A watch sends over 100,000 changes/s with terms of 200 bytes.
+
+`journal/experiments/gateway`, on the large VM under load: the gateway adds 0.6 to 0.7 ms to the median append of 200 bytes, 1 to 1.4 ms at 64 KiB, and 5 to 10 ms
+at 1 MiB. The longest append took 0.26 s while any one node was paused or killed.
+
+In three CPU profiles of `one-organization`, [timing the stages](../docs/troubleshooting.md#when-it-is-slow) takes 0.5% of a node's CPU time, and scrapes 0.3%.

@@ -64,7 +64,7 @@ The long tail, from 90% to the last node, is 224 ms at the median. That VM taile
    **It may cost the last organization**: 470 and 577 ms against 496 and 318 without. Two pairs on such VMs do not settle that. A quarter to two fifths of the nodes tailed at some time, the start included,
    which is far more than are starved; each then relays nothing. The next experiment is a stricter entry and an earlier exit.
 2. Above. Up to 90% of the nodes, a third of the time is the links' delay, and most of the rest is waiting for the publication and for ticks, whose length the CPU time sets.
-3. No promise broke, but each of the four [misses a limit](../docs/performance.md#the-whole-consortium). In `uneven-165`, the catch-up after the burst fell from 21.5 to 3.5 s, and the acknowledgement's p99 from 201 to 98 ms.
+3. No promise broke, but each of the four [misses a limit](earlier-figures.md#the-whole-consortium-before-a745c116). In `uneven-165`, the catch-up after the burst fell from 21.5 to 3.5 s, and the acknowledgement's p99 from 201 to 98 ms.
    It missed the catch-up after the partition (8.6 s against 6), the last organization (452 ms against 400), and the last node before the partition and after the burst (2,865 and 1,694 ms against 1,000).
    Its audit timed out before it had listed the blocks, so its duplicates were not counted.
 
