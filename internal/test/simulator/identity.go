@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -36,6 +37,10 @@ func (n *Node) Replace(snapshot *simdisk.Snapshot, hasNewCertificate bool) *Form
 	})
 	o.formerMachine = former
 	n.wasReplaced = true
+	n.exposure.FormerDisks = append(n.exposure.FormerDisks, func(id block.ID) bool {
+		isHeld, _ := former.process.core.Store.Durable().Contains(id) // An unreadable block does not count.
+		return isHeld
+	})
 	// Stopping the node must not stop the former machine's loops.
 	n.process = &process{core: former.process.core, loops: [...]*scheduler.Loop{s.Clock.NewLoop(), s.Clock.NewLoop()}}
 	n.Disk.SetBeforeSync(nil)

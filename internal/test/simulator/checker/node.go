@@ -22,6 +22,8 @@ type View interface {
 type Node struct {
 	// IsDiskCorrupt means that the node may hold blocks that Inspect could not read.
 	IsDiskCorrupt bool
+	// FormerDisks report the durable blocks of machines that ran on after their replacement, which Inspect never sees.
+	FormerDisks []func(block.ID) bool
 
 	checker  *Checker
 	frontier block.Frontier
@@ -138,7 +140,8 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 		}
 		holderCount := 0
 		for _, holder := range creator.nodes {
-			if holder.IsDiskCorrupt || n.checker.isInSet(holder.everExposed, predecessor) {
+			if holder.IsDiskCorrupt || n.checker.isInSet(holder.everExposed, predecessor) ||
+				slices.ContainsFunc(holder.FormerDisks, func(holds func(block.ID) bool) bool { return holds(predecessor) }) {
 				holderCount++
 			}
 		}
