@@ -107,13 +107,30 @@ follow their code and are as strict or stricter. The decision benchmark's stream
 
 ### Since `87786bd3`
 
-A model read the changes up to `ed46e168`. It had written none of them, except the tests of bugs 1110 to 1113, which only add assertions and have had no second reader. No test was deleted, and no workload, CI step, limit or seed
+A model read the changes up to `ed46e168`. It had written none of them, except the tests of bugs 1110 to 1113, which only add assertions (see the next section). No test was deleted, and no workload, CI step, limit or seed
 has changed. Two checks of the simulator now accept an outcome that the manual states.
 
 | Test | First form | Now | Why |
 |---|---|---|---|
 | A record that the continuous backup covers | Is available or erased after a restore | May be `lost` if its erasure was requested, the backup lacks its content, and the restore has lost that erasure | [1121](bugs/1121-check-rejects-erasure-during-backup.md). `e5fe6420` documents that too. The exception applied in that seed, and in none of 250 others. If no read has returned the record's salt, the check cannot look for the erasure's tag, and accepts `lost` without that |
 | A link between honest siblings | Never closes for its version | May, if an override has ended a wait for siblings and the refused node has never been ready. The run upgrades it, and must converge | [1124](bugs/1124-check-rejects-refusal-after-overridden-bootstrap.md). A bootstrap on this release finalizes |
+
+### Since `ed46e168`: bug 1131, and the tests of bugs 1110 to 1113
+
+A model that had written none of these read them at `654c07b7`.
+
+**The check of [1131](bugs/1131-check-misses-a-former-machine.md) was wrong, and its replacement is as strict.** Seed 9807477 fails with the first form, at 16.134 s.
+A trace in `SelectTips` shows that the former machine of node 3/2 selected the target itself, at 15.224 s, while its own durable view and node 3/0's held the target.
+Node 3/0 reached only that machine then. A node and its former machines count as one holder, and only by their durable views, so two node indexes are still required.
+
+Both forms count holders when the pointing block is exposed, not when its pointer is selected. With `SelectTips` changed to ignore the second holder, seeds 1 to 60 pass under either form.
+Replica `TestTipsHaveASecondHolderEvenAfterAnOverride` fails for that change, so the promise for tips depends on that test. A check at the selection would be stricter.
+
+The four tests of bugs 1110 to 1113 pass, and each fails at its own assertion with the four fixes reverted together (one run each).
+
+The overlay of [1130](bugs/1130-check-writes-beside-a-damaged-floor.md) was read too. A temporary test called `blockstore.Check` 518 times, and `Inspect` after each clean report: with a floor, a pending skip or both,
+with and without the archive, and with one file deleted, zeroed, half zeroed or truncated. No call wrote, panicked or returned an error. Damage to a pinned head or to the skip file is not reported; a node recreates or ignores those.
+`Inspect` applies a pending skip in memory and `Check` does not. By reading, `lace check` can therefore report that the own log lacks blocks which only the skip would add to the graph. That was not tried.
 
 ## Tests that passed without their fix
 
