@@ -95,3 +95,6 @@ outside its windows. A comparison of two windows on a shared host needs that con
 | 4,000 seeds, and 1,500 each with archives, mixed versions and the backup | `bc11860d` | One is [bug 10](bugs/10-dead-partner.md) |
 | 2,000 each of those three | `87786bd3` | Four failed: bugs 1120 to 1122 |
 | `lacecheck --archive --one-core`, 63 faults | `a745c116` | [Bug 1130](bugs/1130-check-writes-beside-a-damaged-floor.md) |
+| 10,000 seeds | `dcd34a7d` | One failed on a gap of the check, [bug 1131](bugs/1131-check-misses-a-former-machine.md), and passes since |
+| 1,000 each with archives, mixed versions and the backup | `dcd34a7d` | One failed: [bug 1132](bugs/1132-override-at-a-forked-member-discards-a-disk.md), which is open |
+| 193 scripts that reproduce earlier finds on real processes | `654c07b7` | All hold |
